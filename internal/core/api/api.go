@@ -154,9 +154,9 @@ type Status struct {
 	SurplusCount int64 `json:"surplus_count"`
 	SurplusBytes int64 `json:"surplus_bytes"`
 	// SpareCount and SpareBytes are the records in SpareKeys, which the node keeps for the next departure. They are no surplus.
-	SpareCount int64 `json:"spare_count"`
-	SpareBytes int64 `json:"spare_bytes"`
-	SpareKeys record.RangeSet `json:"-"`
+	SpareCount int64           `json:"spare_count"`
+	SpareBytes int64           `json:"spare_bytes"`
+	SpareKeys  record.RangeSet `json:"-"`
 	// PrunedCount is the number of confirmed deletions in the node's prune log, across restarts.
 	PrunedCount int64 `json:"pruned_count"`
 	// UnreclaimedBytes is the space of deleted records that the filesystem does not have back yet.

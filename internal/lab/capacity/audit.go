@@ -9,28 +9,42 @@ import (
 
 func (k *keyRange) isProvable() bool { return k.proverCount >= quorum.Proof }
 
-// surplusRange is a copy that its node no longer needs.
+// surplusRange is a copy that its node no longer needs, or keeps as a spare.
 type surplusRange struct {
-	keys  *keyRange
-	since seconds
+	keys *keyRange
+	// since is displacedAt, or the release of a spare copy.
+	displacedAt, since seconds
 	// cause, unless nil, is the return that made the copy surplus, and starts its clock.
-	cause     *nodeReturn
-	isAudited bool
+	cause              *nodeReturn
+	rank               uint8
+	isAudited, isSpare bool
 }
 
 func (n *node) findSurplus(keys *keyRange) int {
 	return slices.IndexFunc(n.surplus, func(current surplusRange) bool { return current.keys == keys })
 }
 
-func (m *model) setSurplus(keys *keyRange, current *replica, isSurplus bool) {
-	if member := current.node; isSurplus && !current.isSurplus {
-		member.surplus = append(member.surplus, surplusRange{keys: keys, since: m.now})
-		m.wake(member)
-	} else if current.isSurplus && !isSurplus {
-		index := member.findSurplus(keys)
+// setSurplus keeps the surplus of the node of current up to date. Where spare copies exist, a displaced copy is stale.
+func (m *model) setSurplus(keys *keyRange, current *replica, rank uint8) {
+	member, previous := current.node, current.surplusRank
+	if current.surplusRank = rank; rank == previous {
+		return
+	}
+	if previous == 0 {
+		member.surplus = append(member.surplus, surplusRange{keys: keys, rank: rank, displacedAt: m.now, since: m.now})
+		if m.config.SpareBytes > 0 {
+			m.addMissedUploads(current, 0)
+		}
+	} else if index := member.findSurplus(keys); rank > 0 {
+		member.surplus[index].rank = rank
+	} else {
+		if m.config.SpareBytes > 0 && current.isHeld() {
+			m.addMissedUploads(current, m.now-member.surplus[index].displacedAt)
+		}
 		member.surplus = slices.Delete(member.surplus, index, index+1)
 	}
-	current.isSurplus = isSurplus
+	member.spareLimit = -1
+	m.wake(member)
 }
 
 // startAudits starts audits of pruner's oldest provable surplus ranges. Like the daemon, it joins no long queue,
@@ -38,7 +52,7 @@ func (m *model) setSurplus(keys *keyRange, current *replica, isSurplus bool) {
 func (m *model) startAudits(pruner *node) {
 	for index := 0; index < len(pruner.surplus) && pruner.auditCount < m.costs.maxAuditCount; index++ {
 		audited := &pruner.surplus[index]
-		if audited.isAudited || !audited.keys.isProvable() {
+		if audited.isAudited || audited.isSpare || !audited.keys.isProvable() {
 			continue
 		}
 		keys, readers := audited.keys, m.selectReaders(audited.keys, pruner)

@@ -75,7 +75,9 @@ func (m *model) drawRunningIndex() int {
 func (n *node) setRunning(isRunning bool) {
 	n.epoch++
 	n.refund = 0
-	for i := range n.missing { n.missing[i].isCanceled = false }
+	for i := range n.missing {
+		n.missing[i].isCanceled = false
+	}
 	n.isRunning, n.fetching, n.auditCount, n.reviewAt, n.isPollScheduled, n.resumeAt = isRunning, nil, 0, math.Inf(1), false, 0
 	for index := range n.surplus {
 		n.surplus[index].isAudited = false
@@ -160,9 +162,15 @@ func (m *model) admitNode() {
 	m.returnNode(member)
 }
 
+// addMissedUploads makes current, which is held, lack the uploads of duration.
+func (m *model) addMissedUploads(current *replica, duration seconds) {
+	const minMissedShare, maxMissedShare = 1e-9, 0.999
+	missedShare := float32(max(m.costs.uploadedSharePerSecond*duration, minMissedShare))
+	current.lackingShare = min(current.lackingShare+missedShare, maxMissedShare)
+}
+
 // returnNode brings member online. Unless it is still a member, it starts a take-over with whatever its disk holds.
 func (m *model) returnNode(member *node) {
-	const minMissedShare, maxMissedShare = 1e-9, 0.999
 	member.setRunning(true)
 	member.isOnline, member.uplinkFreeAt, member.diskFreeAt = true, 0, 0
 	m.online = append(m.online, member)
@@ -177,10 +185,10 @@ func (m *model) returnNode(member *node) {
 	if m.isMeasuring() {
 		m.metrics.returns = append(m.metrics.returns, member.lastReturn)
 	}
-	missedShare := float32(max(m.costs.uploadedSharePerSecond*(m.now-member.departedAt), minMissedShare))
 	for _, keys := range member.held {
 		stale := keys.findReplica(member)
-		stale.lackingShare, stale.isInReach = min(stale.lackingShare+missedShare, maxMissedShare), false
+		stale.isInReach = false
+		m.addMissedUploads(stale, m.now-member.departedAt)
 	}
 	if member.positions[0].next == nil {
 		m.addToRings(member)

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -59,7 +60,9 @@ type Config struct {
 
 	// LinkMegabits is each node's link speed in each direction, in Mbit/s.
 	LinkMegabits float64 `json:"link_megabits"`
-	Disk         Disk    `json:"disk"`
+	// UplinkMegabits, unless zero, is the speed at which it sends instead.
+	UplinkMegabits float64 `json:"uplink_megabits"`
+	Disk           Disk    `json:"disk"`
 	// BytesPerSeek is what a hard disk reads for proofs and transfers between two seeks.
 	BytesPerSeek int64 `json:"bytes_per_seek"`
 	// ClientShare is the fraction of every link and disk that reads and writes use.
@@ -83,9 +86,10 @@ type Config struct {
 	DepartureTimeout time.Duration `json:"departure_timeout_ns"`
 	RepairOrder      RepairOrder   `json:"repair_order"`
 	Activation       Activation    `json:"activation"`
-	// RingCount and RepairDelayBytes are those of the network file. A RepairDelayBytes of zero repairs at once.
+	// RingCount, RepairDelayBytes and SpareBytes are those of the network file. A RepairDelayBytes of zero repairs at once.
 	RingCount        int   `json:"ring_count"`
 	RepairDelayBytes int64 `json:"repair_delay_bytes"`
+	SpareBytes       int64 `json:"spare_bytes"`
 	// StepBytes is the size of the model's key ranges. Zero is a 256th of a node's data.
 	StepBytes int64 `json:"step_bytes"`
 
@@ -139,6 +143,7 @@ func (c Config) Validate() error {
 		checkRange("mean record size in bytes", c.MeanRecordBytes, 1, record.MaxSize),
 		checkRange("upload rate per second", c.UploadsPerSecond, 0, 1e9),
 		checkRange("link speed in Mbit/s", c.LinkMegabits, 0.1, 1e6),
+		checkRange("uplink speed in Mbit/s", cmp.Or(c.UplinkMegabits, 1), 0.1, 1e6),
 		checkChoice("disk", c.Disk, DiskHDD, DiskSSD),
 		checkRange("client share", c.ClientShare, 0, 0.99),
 		checkRange("duration", c.ChurnDuration, 0, maxDuration),
@@ -154,6 +159,7 @@ func (c Config) Validate() error {
 		checkChoice("activation", c.Activation, ActivationGradual, ActivationInstant),
 		checkRange("step size in bytes", c.StepBytes, 0, math.MaxInt64),
 		checkRange("repair delay in bytes", c.RepairDelayBytes, 0, math.MaxInt64),
+		checkRange("spare bytes", c.SpareBytes, 0, math.MaxInt64),
 		checkRange("bytes per seek", c.BytesPerSeek, 1, math.MaxInt64),
 		placement.CheckRingCount(c.RingCount),
 	)

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -59,8 +60,8 @@ const (
 type costs struct {
 	rangeBytes             float64
 	diskRate, proofCPURate float64
-	// transferRate is for each direction. The store writes fetched ranges once, so a transfer costs each disk its size.
-	transferRate                            float64
+	// The store writes fetched ranges once, so a transfer costs each disk its size.
+	downloadRate, uploadRate                float64
 	startSeconds, repairDelay, leaseSeconds seconds
 	auditLatency, comparisonLatency         seconds
 	// maxAuditCount is the number of ranges that a node audits at a time.
@@ -76,13 +77,17 @@ type costs struct {
 func newCosts(config Config) costs {
 	scale := config.Hour.Hours() // real seconds per simulated second
 	diskRate := scale * computeDiskRate(config) * (1 - config.ClientShare)
-	linkRate := scale * config.LinkMegabits * 1e6 / 8 * (1 - config.ClientShare) * linkEfficiency
+	computeTransferRate := func(megabits float64) float64 {
+		return min(scale*megabits*1e6/8*(1-config.ClientShare)*linkEfficiency, diskRate*(1-minAuditShare))
+	}
 	nodeRecordCount := quorum.GroupSize * config.RecordCount / int64(config.NodeCount)
 	nodeBytes := nodeRecordCount * config.MeanRecordBytes
 	var repairDelay time.Duration
 	if config.RepairDelayBytes > 0 {
 		repairDelay = voting.ComputeRepairDelay(nodeBytes, config.RepairDelayBytes)
-		if delay > 0 { repairDelay = time.Duration(delay*float64(time.Hour)) }
+		if delay > 0 {
+			repairDelay = time.Duration(delay * float64(time.Hour))
+		}
 	}
 	rangeBytes := config.computeArchiveBytes() / config.computeRangeCount()
 	return costs{
@@ -95,7 +100,8 @@ func newCosts(config Config) costs {
 		rangeBytes:   rangeBytes,
 		diskRate:     diskRate,
 		proofCPURate: scale / (1/hashBytesPerSecond + proofSecondsPerRecord/float64(config.MeanRecordBytes)),
-		transferRate: min(linkRate, diskRate*(1-minAuditShare)),
+		downloadRate: computeTransferRate(config.LinkMegabits),
+		uploadRate:   computeTransferRate(cmp.Or(config.UplinkMegabits, config.LinkMegabits)),
 	}
 }
 
@@ -106,7 +112,7 @@ func (c costs) computeProofRate(member *node, now seconds) float64 {
 		available -= member.fetchRate
 	}
 	if member.uplinkFreeAt > now {
-		available -= c.transferRate
+		available -= c.uploadRate
 	}
 	return min(max(available, c.diskRate*minAuditShare), c.proofCPURate)
 }

@@ -36,9 +36,11 @@ type replica struct {
 	lackingShare float32
 	// isInReach reports that the node has taken the range over while it is joining.
 	isInReach bool
-	// The remaining fields are derived by refreshRange. isSurplus and need mirror node.surplus and node.missing.
-	isInGroup, isSurplus bool
-	need                 need
+	// The remaining fields are derived by refreshRange. surplusRank and need mirror node.surplus and node.missing.
+	isInGroup bool
+	// surplusRank is zero unless the copy is surplus or spare. It is at most one more than model.rankCount.
+	surplusRank uint8
+	need        need
 }
 
 func (r *replica) isHeld() bool    { return r.lackingShare < 1 }
@@ -120,7 +122,7 @@ type groupState struct {
 }
 
 // refreshGroup derives the close group of k and its counts.
-func (k *keyRange) refreshGroup() (group groupState) {
+func (k *keyRange) refreshGroup(rankCount int) (group groupState) {
 	var groupCount, heldCount, liveCount, sourceCount, voterCount, proverCount, staleCount, prunerCount int
 	k.isSeventhSpare = false
 	for index := range k.replicas {
@@ -129,7 +131,7 @@ func (k *keyRange) refreshGroup() (group groupState) {
 		heldCount, liveCount, sourceCount = heldCount+countIf(isHeld), liveCount+countIf(isHeld && member.isOnline), sourceCount+countIf(isHeld && member.isRunning)
 		if index >= int(k.rankedCount) || groupCount == quorum.GroupSize {
 			current.isInGroup, current.isInReach = false, current.isInReach && member.isMember
-			prunerCount += countIf(isHeld && member.isRunning)
+			prunerCount += countIf(isHeld && member.isRunning && index >= rankCount)
 			continue
 		}
 		if group.retainedCount++; !member.isActive && !current.isInReach {
@@ -145,7 +147,7 @@ func (k *keyRange) refreshGroup() (group groupState) {
 		if voterCount++; current.isCurrent() {
 			proverCount++
 		} else {
-			staleCount, group.copierCount = staleCount+countIf(isHeld), group.copierCount+countIf(current.need.isRepair())
+			staleCount, group.copierCount = staleCount+countIf(isHeld), group.copierCount+countIf(current.need.isRepair() || isHeld && stale > 0)
 		}
 	}
 	k.liveCount, k.sourceCount, k.voterCount, k.proverCount = int16(liveCount), int16(sourceCount), int16(voterCount), int16(proverCount)
@@ -158,12 +160,12 @@ func (k *keyRange) refreshGroup() (group groupState) {
 func (m *model) refreshRange(keys *keyRange) {
 	wasProvable, wasLost := keys.isProvable(), keys.isLost
 	wasUnderReplicated := keys.isUnderReplicated()
-	group := keys.refreshGroup()
+	group := keys.refreshGroup(m.rankCount)
 	m.countUnderReplicated(countIf(keys.isUnderReplicated()) - countIf(wasUnderReplicated))
 	m.metrics.lostRangeCount += countIf(keys.isLost && !wasLost)
 	for index := 0; index < len(keys.replicas); index++ {
 		current, isRetained := &keys.replicas[index], index < group.retainedCount
-		if isRetained && current.isCurrent() && current.need == needNone && !current.isSurplus {
+		if isRetained && current.isCurrent() && current.need == needNone && current.surplusRank == 0 {
 			continue
 		}
 		if isRetained && !current.isCurrent() && !keys.isLost {
@@ -171,8 +173,11 @@ func (m *model) refreshRange(keys *keyRange) {
 		} else {
 			m.setNeed(keys, current, needNone)
 		}
-		m.setSurplus(keys, current, !isRetained && current.isHeld() && current.node.isOnline)
-		if current.isSurplus && !wasProvable {
+		surplusRank := 0
+		if !isRetained && current.isHeld() && current.node.isOnline {
+			surplusRank = min(index, m.rankCount) + 1
+		}
+		if m.setSurplus(keys, current, uint8(surplusRank)); surplusRank > 0 && !wasProvable {
 			m.wake(current.node)
 		}
 		if index >= int(keys.rankedCount) && !current.isHeld() {
@@ -223,11 +228,11 @@ func (m *model) rankAround(member *node) {
 		for index := max(start-quorum.Write, 0); index < min(start+quorum.Write, len(r.ranges)); index++ {
 			m.prefetch(&r.ranges[index])
 		}
-		m.arc = center.appendArc(m.arc[:0])
+		m.arc = center.appendArc(m.arc[:0], m.rankCount)
 		for _, direction := range [...]struct{ index, step int }{{start, 1}, {start - 1, -1}} {
 			for ; visitedCount < len(r.ranges); direction.index, visitedCount = direction.index+direction.step, visitedCount+1 {
 				keys := &r.ranges[wrapIndex(direction.index, len(r.ranges))]
-				ranking = m.arc.appendRanking(ranking[:0], keys.point)
+				ranking = m.arc.appendRanking(ranking[:0], keys.point, m.rankCount)
 				if index := keys.findIndex(member); (index < 0 || index >= int(keys.rankedCount)) && !slices.Contains(ranking, member) {
 					break
 				}

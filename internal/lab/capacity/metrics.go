@@ -80,7 +80,9 @@ func (m *model) measureNetwork() Sample {
 		sample.FullestFill = max(sample.FullestFill, fill)
 		sample.FullShare += float64(countIf(m.isFull(member))) / sample.OnlineCount
 		sample.JoiningShare += float64(countIf(!member.isActive)) / sample.OnlineCount
-		sample.SurplusBytes += float64(len(member.surplus)) * m.costs.rangeBytes / sample.OnlineCount
+		spareCount := member.countSpares()
+		sample.SpareBytes += float64(spareCount) * m.costs.rangeBytes / sample.OnlineCount
+		sample.SurplusBytes += float64(len(member.surplus)-spareCount) * m.costs.rangeBytes / sample.OnlineCount
 		if member.isActive {
 			sample.RepairBytes += float64(len(member.missing)) * m.costs.rangeBytes / sample.OnlineCount
 		}

@@ -46,14 +46,17 @@ type node struct {
 	fetchRate                float64
 	auditCount               int
 	surplus                  []surplusRange // oldest first
-	held                     []*keyRange
-	positions                []*position // one for each ring
-	departedAt               seconds
+	// spareLimit is the number of ranges for which selectSpares last had room, or -1 if surplus has changed since.
+	spareLimit int
+	held       []*keyRange
+	positions  []*position // one for each ring
+	departedAt seconds
 	// watchers has the nodes that have noticed the present silence of this one, and silences what this one has seen of others.
 	watchers []watcher
 	silences repairpolicy.SilenceHistory
 	// auditRetryAt is when the node next looks for disks that can take an audit.
-	auditRetryAt seconds
+	auditRetryAt    seconds
+	fetchID int
 	fetchAt, refund float64
 	join
 }
@@ -70,12 +73,16 @@ type model struct {
 	woken []*node
 
 	rings []ring
+	// rankCount is the number of active members in the ranking of a range.
+	rankCount int
 	// prefetchSum keeps the compiler from dropping the reads of prefetch.
 	prefetchSum need
 	// arc is a buffer of rankAround.
-	arc         arc
+	arc arc
 	// readers backs the result of selectReaders.
 	readers [quorum.GroupSize]*node
+	// candidates is a buffer of selectSpares.
+	candidates  []*surplusRange
 	rangeCount  int
 	online      []*node
 	activeCount int
@@ -108,6 +115,9 @@ func newModel(config Config) *model {
 		churnEnd: config.ChurnDuration.Seconds(), rings: make([]ring, config.RingCount), rangeCount: int(config.computeRangeCount()),
 		activeCount: config.NodeCount, metrics: newMetrics(), events: eventQueue{later: map[int][]event{}},
 	}
+	if m.rankCount = quorum.GroupSize; config.SpareBytes > 0 {
+		m.rankCount = int(repairpolicy.Knob("RANK", repairpolicy.MaxSpareRank))
+	}
 	m.countUnderReplicated(m.rangeCount) // No range has a copy yet.
 	for range config.NodeCount {
 		m.online = append(m.online, &node{isOnline: true, isRunning: true, isMember: true, isActive: true, hash: m.random.Uint32(), reviewAt: math.Inf(1)})
@@ -117,9 +127,9 @@ func newModel(config Config) *model {
 		for index := range m.rings[ringIndex].ranges {
 			keys := &m.rings[ringIndex].ranges[index]
 			after, _ := slices.BinarySearchFunc(founders, keys.point, func(founder ringMember, point uint64) int { return cmp.Compare(founder.point, point) })
-			m.arc = founders[wrapIndex(after, len(founders))].node.positions[ringIndex].appendArc(m.arc[:0])
-			keys.setRanking(m.arc.appendRanking(nil, keys.point))
-			for _, member := range keys.replicas {
+			m.arc = founders[wrapIndex(after, len(founders))].node.positions[ringIndex].appendArc(m.arc[:0], m.rankCount)
+			keys.setRanking(m.arc.appendRanking(nil, keys.point, m.rankCount))
+			for _, member := range keys.replicas[:quorum.GroupSize] {
 				m.storeCopy(keys, member.node)
 			}
 			m.refreshRange(keys)
@@ -156,6 +166,7 @@ func (m *model) runNextEvent() {
 		current := m.woken[index]
 		if current.isWoken = false; current.isRunning {
 			m.startFetch(current)
+			m.selectSpares(current)
 			m.startAudits(current)
 		}
 	}

@@ -42,11 +42,11 @@ func (n need) isDeferred() bool { return n >= needDeferred && n <= needWatch }
 type missingRange struct {
 	keys *keyRange
 	// deadline is the end of a deferral, and otherwise when the range became missing.
-	deadline  seconds
-	cellOrder uint32
-	need      need
+	deadline                  seconds
+	cellOrder                 uint32
+	need                      need
 	isSpeculative, isCanceled bool
-	copied float64
+	copied                    float64
 }
 
 func (n *node) findMissing(keys *keyRange) int {
@@ -133,6 +133,9 @@ func (m *model) setNeed(keys *keyRange, current *replica, next need) {
 	case needDeferred, needPoll, needWatch:
 		m.scheduleReview(member, m.findReviewTime(member, lacked))
 	}
+	if preempt > 0 && next != needNone && next < needUpdate {
+ m.wake(member)
+}
 	if len(member.fetching) == 0 && (next != needNone && next <= needCopy || !member.isActive) {
 		m.wake(member)
 	}

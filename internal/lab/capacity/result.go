@@ -21,13 +21,14 @@ type Sample struct {
 	// SurplusBytes is the backlog of pruning, and RepairBytes what active nodes still have to fetch.
 	SurplusBytes float64 `json:"surplus_bytes"`
 	RepairBytes  float64 `json:"repair_bytes"`
+	SpareBytes   float64 `json:"spare_bytes"`
 	// The fractions of keys with fewer than 5 live copies, and with fewer than 5 group members online.
 	UnderReplicatedShare float64 `json:"under_replicated_share"`
 	UnwritableShare      float64 `json:"unwritable_share"`
 }
 
 func (s *Sample) listFields() []*float64 {
-	return []*float64{&s.Hours, &s.OnlineCount, &s.JoiningShare, &s.MeanFill, &s.FullestFill, &s.FullShare, &s.SurplusBytes, &s.RepairBytes, &s.UnderReplicatedShare, &s.UnwritableShare}
+	return []*float64{&s.Hours, &s.OnlineCount, &s.JoiningShare, &s.MeanFill, &s.FullestFill, &s.FullShare, &s.SurplusBytes, &s.RepairBytes, &s.SpareBytes, &s.UnderReplicatedShare, &s.UnwritableShare}
 }
 
 // Distribution summarizes durations. Its quantiles are at most 1% too high.
@@ -134,6 +135,9 @@ func (r Result) WriteText(output io.Writer) error {
 			100*config.ChurnPerHour, formatSeconds(config.ChurnDuration.Seconds()), 100*config.ReturnShare, r.Mean.OnlineCount, 100*r.Mean.JoiningShare)
 		writeRow("Keys", "%.2g%% under 5 live copies, %.2g%% unwritable", 100*r.Mean.UnderReplicatedShare, 100*r.Mean.UnwritableShare)
 		writeRow("Backlog per node", "%s to prune, %s to repair", formatBytes(r.Mean.SurplusBytes), formatBytes(r.Mean.RepairBytes))
+		if config.SpareBytes > 0 {
+			writeRow("Spare per node", "%s, which is never freed", formatBytes(r.Mean.SpareBytes))
+		}
 		writeRow("Bandwidth per node", "%.1f Mbit/s each way", r.TransferMegabits)
 		writeRow("Gossip per node", "%.1f member records/s, %.0f kbit/s each way, %.2g%% of a core", r.MemberRecordsPerSecond, r.GossipKilobits, 100*r.GossipCoreShare)
 		writeReclaimTime("Reclaim after churn", r.FinalReclaimTime)

@@ -187,13 +187,13 @@ func (r *ring) remove(removed *position) {
 type arc []ringMember
 
 // appendArc appends the members from the seventh active one before p to the seventh after it, or all if those overlap.
-func (p *position) appendArc(members arc) arc {
+func (p *position) appendArc(members arc, rankCount int) arc {
 	first := p
-	for activeCount := 0; activeCount < quorum.GroupSize && first.previous != p; activeCount += countIf(first.node.isActive) {
+	for activeCount := 0; activeCount < rankCount && first.previous != p; activeCount += countIf(first.node.isActive) {
 		first = first.previous
 	}
 	isAfter, activeCount := false, 0
-	for current := first; activeCount < quorum.GroupSize; {
+	for current := first; activeCount < rankCount; {
 		if current.node.isMember {
 			members, activeCount = append(members, current.ringMember), activeCount+countIf(isAfter && current.node.isActive)
 		}
@@ -204,13 +204,13 @@ func (p *position) appendArc(members arc) arc {
 	return members
 }
 
-// appendRanking appends the members of a that are nearest to point, nearest first, up to the seventh active one.
-func (a arc) appendRanking(ranking []*node, point uint64) []*node {
+// appendRanking appends the members of a that are nearest to point, nearest first, until rankCount are active.
+func (a arc) appendRanking(ranking []*node, point uint64, rankCount int) []*node {
 	after := 0
 	for after < len(a) && a[after].point-a[0].point < point-a[0].point {
 		after++
 	}
-	for before, activeCount := after-1, 0; after-before <= len(a) && activeCount < quorum.GroupSize; {
+	for before, activeCount := after-1, 0; after-before <= len(a) && activeCount < rankCount; {
 		nearest, earlier := a[wrapIndex(after, len(a))], a[wrapIndex(before, len(a))]
 		if point-earlier.point <= nearest.point-point {
 			nearest, before = earlier, before-1

@@ -7,6 +7,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 )
 
+var stale, flat = repairpolicy.Knob("STALE", 1), repairpolicy.Knob("FLAT", 0)
+var preempt, split = repairpolicy.Knob("PREEMPT", 0), repairpolicy.Knob("SPLIT", 1)
 var suspend, polls, queue, delay = repairpolicy.Knob("SUSPEND", 0), repairpolicy.Knob("POLLS", 1), repairpolicy.Knob("QUEUE", 1e12), repairpolicy.Knob("DELAY", 0)
 
 // watcher is a node whose poll has found another one silent.

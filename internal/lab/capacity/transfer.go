@@ -10,6 +10,15 @@ const minDownloadShare = 0.125
 
 // startFetch starts the next download of member, or advances its take-over. A download has one range, or several that lack little.
 func (m *model) startFetch(member *node) {
+	if preempt > 0 && len(member.fetching) == 1 {
+		if i := member.findMissing(member.fetching[0]); i >= 0 && member.missing[i].need >= needUpdate && slices.ContainsFunc(member.missing, func(l missingRange) bool { return l.need < needUpdate }) {
+			b := (m.now - member.fetchAt) * member.fetchRate
+			member.missing[i].copied += b
+			if m.isMeasuring() { m.metrics.transferredBytes += b }
+			member.fetching = member.fetching[:0]
+			member.fetchID++
+		}
+	}
 	if len(member.fetching) > 0 {
 		return
 	}
@@ -40,9 +49,14 @@ func (m *model) startFetch(member *node) {
 			addRange(other.keys)
 		}
 	}
-	end = max(end, m.now+bytes/m.costs.transferRate)
+	rate := m.costs.downloadRate
+	if lacked.need < needUpdate { rate *= split
+		if preempt > 1 { end = m.now + bytes/(5*m.costs.uploadRate) }
+	}
+	id := member.fetchID
+	end = max(end, m.now+bytes/rate)
 	member.fetchRate = bytes / max(end-m.now, 1e-9)
-	m.schedule(end, member, func() { m.finishFetch(member, bytes) })
+	m.schedule(end, member, func() { if id == member.fetchID { m.finishFetch(member, bytes) } })
 }
 
 // finishFetch stores the downloaded ranges that member still needs.
@@ -105,7 +119,7 @@ func (m *model) reserveUplinks(keys *keyRange, receiver *node, bytes float64) (e
 		}
 	}
 	slices.SortFunc(sources, func(a, b *node) int { return cmp.Compare(a.uplinkFreeAt, b.uplinkFreeAt) })
-	totalSeconds, usedCount := bytes/m.costs.transferRate, 0
+	totalSeconds, usedCount := bytes/m.costs.uploadRate, 0
 	for ; usedCount < len(sources) && (usedCount == 0 || sources[usedCount].uplinkFreeAt < end); usedCount++ {
 		totalSeconds += max(sources[usedCount].uplinkFreeAt, m.now)
 		end = totalSeconds / float64(usedCount+1)
