@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("deadline", []mutation{
 		{"a deferred member adopts no deadline", detectByTest("testing/sim", "TestSuccessorOfASuccessorKeepsTheDeadline"), []edit{
-			{"protocol/replication/deferral.go", "s.Membership.ShortenDeferral(deferred.cell.Range, delay)", ""},
+			{"protocol/replication/deferral.go", "s.Membership.ShortenDeferral(keys, delay)", ""},
 		}},
 		{"a second eviction restarts the deadline", detectByTest("protocol/replication", "TestOnlyAnInactiveMemberPassesItsDeadlineOn"), []edit{
 			{"protocol/replication/deadlines.go", "repairAt = min(repairAt, known.repairAt)", "_ = known"},

@@ -63,7 +63,6 @@ func init() {
 		{"restarted node resolves a new eviction", detectByTest("rules/voting", "TestResolvedEvictions"), []edit{
 			{"rules/voting/ledger.go", " && !slices.Contains(l.laterEvictions, position)", ""},
 		}},
-		{"deferral with 5 holders", detectByTest("testing/sim", "TestDeferralEnds/silent holder"), []edit{{"rules/voting/deferral.go", "holderCount < quorum.Proof", "holderCount < quorum.Write"}}},
 		{"stalled member counts as a holder", detectByTest("testing/sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
 			{"protocol/replication/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
 		}},

@@ -56,7 +56,7 @@ func WriteStatus(output io.Writer, status api.Status) error {
 	}
 	table.addRow("Version", "%s", formatVersion(status.Version))
 	if status.SpareCount > 0 {
-		table.addRow("Spare", "%s records, %s, kept for the next departure", humanize.Comma(status.SpareCount), humanize.Bytes(uint64(status.SpareBytes)))
+		table.addRow("Spare", "%s, kept for the next departure", formatRecords(status.SpareCount, status.SpareBytes))
 	}
 	table.addRow("Surplus", "%s%s", formatSurplus(status.SurplusCount, status.SurplusBytes, status.SurplusAgeSeconds), describeSurplus(status))
 	table.addLines("", describeBlockedCells(status.BlockedCells))

@@ -47,7 +47,7 @@ type Network struct {
 	// RepairDelayBytes is the data of a standard node for which a repair of the seventh copy waits one scaled hour. Zero means the default.
 	RepairDelayBytes int64 `json:"repair_delay_bytes,omitempty"`
 	// SpareBytes is the most that a node on every ring keeps of the copies from whose groups it was displaced, for the next departure.
-	// In the capacity model, a tenth of the capacity saves SAVING of the repair traffic. It is zero by default, because spare copies are
+	// In the capacity model, a tenth of the capacity saves 45% of the repair traffic. It is zero by default, because spare copies are
 	// not freed within 30 minutes after churn stops. Set it if uplinks are scarcer than disks. See journal/decisions/spare-copies.md.
 	SpareBytes  int64    `json:"spare_bytes,omitempty"`
 	Founders    []Member `json:"founders"`

@@ -116,6 +116,11 @@ func checkAgainstNaivePlacement(t *testing.T, seed uint64, ring *Ring, holders [
 		}
 	}
 	key := previous.Range.First
+	for index, holder := range rankNaively(holders, key, ringCount) {
+		if !ring.FindKeysWithinRank(holder.Position, index+1).Contains(key) || index > 0 && ring.FindKeysWithinRank(holder.Position, index).Contains(key) {
+			t.Fatalf("seed %d: FindKeysWithinRank does not give %s the rank %d for key %s", seed, holder.Position, index+1, key)
+		}
+	}
 	if actual, expected := slices.Collect(ring.WalkNearest(key)), rankNaively(holders, key, ringCount); !slices.EqualFunc(actual, expected,
 		func(position Position, holder Holder) bool { return position == holder.Position }) {
 		t.Fatalf("seed %d: WalkNearest(%s) = %v, expected %v", seed, key, actual, expected)

@@ -56,7 +56,7 @@ func (m *model) startAudits(pruner *node) {
 			continue
 		}
 		keys, readers := audited.keys, m.selectReaders(audited.keys, pruner)
-		if slices.ContainsFunc(readers, func(reader *node) bool { return reader.diskFreeAt > m.now+queue }) {
+		if slices.ContainsFunc(readers, func(reader *node) bool { return reader.diskFreeAt > m.now+m.costs.maxAuditDelay }) {
 			m.scheduleAuditRetry(pruner)
 			continue
 		}
@@ -72,7 +72,7 @@ func (m *model) startAudits(pruner *node) {
 
 func (m *model) scheduleAuditRetry(pruner *node) {
 	if pruner.auditRetryAt <= m.now {
-		pruner.auditRetryAt = m.now + queue
+		pruner.auditRetryAt = m.now + m.costs.maxAuditDelay
 		m.schedule(pruner.auditRetryAt, nil, func() { m.wake(pruner) })
 	}
 }

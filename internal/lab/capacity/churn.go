@@ -74,10 +74,6 @@ func (m *model) drawRunningIndex() int {
 // setRunning cancels the work and the timers of n.
 func (n *node) setRunning(isRunning bool) {
 	n.epoch++
-	n.refund = 0
-	for i := range n.missing {
-		n.missing[i].isCanceled = false
-	}
 	n.isRunning, n.fetching, n.auditCount, n.reviewAt, n.isPollScheduled, n.resumeAt = isRunning, nil, 0, math.Inf(1), false, 0
 	for index := range n.surplus {
 		n.surplus[index].isAudited = false
@@ -93,16 +89,21 @@ func (m *model) resumeWork(member *node) {
 }
 
 // pauseNode pauses a random node, and the next one when that resumes. A node votes again once it has compared its ranges.
+// Its download continues where it has stopped.
 func (m *model) pauseNode() {
 	duration := minPause.Seconds() + m.random.Float64()*(maxPause-minPause).Seconds()
 	m.scheduleDuringChurn(duration, m.pauseNode)
 	if index := m.drawRunningIndex(); index >= 0 {
 		member := m.online[index]
+		download, remainingSeconds := member.fetching, member.fetchEndAt-m.now
 		member.setRunning(false)
 		m.refreshNode(member)
 		m.schedule(m.now+duration+m.costs.comparisonLatency, nil, func() {
 			member.setRunning(true)
-			m.endSilence(member, false)
+			if member.fetching = download; len(download) > 0 {
+				m.scheduleFetchEnd(member, m.now+remainingSeconds)
+			}
+			member.endSilence((*repairpolicy.SilenceHistory).AddRecovery)
 			m.refreshNode(member)
 			m.resumeWork(member)
 		})
@@ -142,7 +143,7 @@ func (m *model) addToRings(member *node) {
 func (m *model) evictNode(member *node) {
 	m.activeCount -= countIf(member.isActive)
 	member.isMember, member.isActive = false, false
-	m.endSilence(member, true)
+	member.endSilence((*repairpolicy.SilenceHistory).AddEviction)
 	m.countMemberRecord(m.costs.memberRecordBytes + evictionBytes)
 	m.rankAround(member)
 	member.missing = nil
@@ -176,7 +177,7 @@ func (m *model) returnNode(member *node) {
 	m.online = append(m.online, member)
 	member.silences = repairpolicy.SilenceHistory{}
 	if member.isMember {
-		m.endSilence(member, false)
+		member.endSilence((*repairpolicy.SilenceHistory).AddRecovery)
 		m.refreshNode(member)
 		m.resumeWork(member)
 		return

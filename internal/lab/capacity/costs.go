@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
@@ -43,8 +44,8 @@ const (
 	maxAuditCount, maxAuditBytes = 32, 256 << 20
 	// maxStaleShare is the most that a returner may lack of a range that it takes over.
 	maxStaleShare = 0.5
-	// pollConfirmationDivisor gives the part of a lease after which a poll with a silent member is repeated.
-	pollConfirmationDivisor = 16
+	// maxQueueShare is the longest queue of a disk that an audit joins, as a fraction of the proof lifetime.
+	maxQueueShare = 5.0 / 16
 	// A take-over step has at most maxFetchedStepBytes of new data. The steps of one join reach stepDeliveryCount members in all.
 	maxFetchedStepBytes        = 32 << 30
 	stepDeliveryCount          = 160_000
@@ -64,6 +65,8 @@ type costs struct {
 	downloadRate, uploadRate                float64
 	startSeconds, repairDelay, leaseSeconds seconds
 	auditLatency, comparisonLatency         seconds
+	// maxAuditDelay allows for one whole range in a queue, because the daemon would alternate the batches of the two.
+	maxAuditDelay seconds
 	// maxAuditCount is the number of ranges that a node audits at a time.
 	maxAuditCount int
 	// uploadedSharePerSecond is relative to the archive.
@@ -85,13 +88,12 @@ func newCosts(config Config) costs {
 	var repairDelay time.Duration
 	if config.RepairDelayBytes > 0 {
 		repairDelay = voting.ComputeRepairDelay(nodeBytes, config.RepairDelayBytes)
-		if delay > 0 {
-			repairDelay = time.Duration(delay * float64(time.Hour))
-		}
 	}
 	rangeBytes := config.computeArchiveBytes() / config.computeRangeCount()
+	proofLifetime := (&identity.Network{Hour: identity.Duration(config.Hour)}).ProofLifetime().Seconds() / scale
 	return costs{
-		startSeconds: (startSeconds + indexSecondsPerRecord*float64(nodeRecordCount)) / scale, repairDelay: repairDelay.Seconds(),
+		maxAuditDelay: maxQueueShare*proofLifetime + rangeBytes/diskRate,
+		startSeconds:  (startSeconds + indexSecondsPerRecord*float64(nodeRecordCount)) / scale, repairDelay: repairDelay.Seconds(),
 		leaseSeconds: config.DepartureTimeout.Seconds() / 2, auditLatency: auditLatencySeconds / scale, comparisonLatency: comparisonSeconds / scale,
 		maxAuditCount:          int(min(max(maxAuditCount*maxAuditBytes/rangeBytes, 2), maxAuditCount)),
 		uploadedSharePerSecond: scale * config.UploadsPerSecond / float64(config.RecordCount),

@@ -113,13 +113,18 @@ type groupState struct {
 	retainedCount int
 	// hasChanged reports that a member has entered the group.
 	hasChanged bool
+	// poller, unless nil, is polling the group.
+	poller *node
 	// isPushed reports that a pruner lacks proofs, and sends the records to the members.
 	isPushed bool
-	// copierCount is the running members without a current copy that have not deferred it.
+	// copierCount is the running members that have a stale copy, or lack one and have not deferred it.
 	copierCount int
 	// silentCount is the members that do not run.
 	silentCount int
 }
+
+// isPolledBy reports whether member knows the present state of the group. Every member polls when the group changes.
+func (g *groupState) isPolledBy(member *node) bool { return g.hasChanged || g.poller == member }
 
 // refreshGroup derives the close group of k and its counts.
 func (k *keyRange) refreshGroup(rankCount int) (group groupState) {
@@ -147,7 +152,7 @@ func (k *keyRange) refreshGroup(rankCount int) (group groupState) {
 		if voterCount++; current.isCurrent() {
 			proverCount++
 		} else {
-			staleCount, group.copierCount = staleCount+countIf(isHeld), group.copierCount+countIf(current.need.isRepair() || isHeld && stale > 0)
+			staleCount, group.copierCount = staleCount+countIf(isHeld), group.copierCount+countIf(current.need.isRepair() || isHeld)
 		}
 	}
 	k.liveCount, k.sourceCount, k.voterCount, k.proverCount = int16(liveCount), int16(sourceCount), int16(voterCount), int16(proverCount)
@@ -157,10 +162,14 @@ func (k *keyRange) refreshGroup(rankCount int) (group groupState) {
 }
 
 // refreshRange derives the close group of keys, and who lacks it or has it as surplus. It follows every change to its replicas or their nodes.
-func (m *model) refreshRange(keys *keyRange) {
+func (m *model) refreshRange(keys *keyRange) { m.refreshPolledRange(keys, nil) }
+
+// refreshPolledRange is refreshRange during a poll by poller, which may be nil.
+func (m *model) refreshPolledRange(keys *keyRange, poller *node) {
 	wasProvable, wasLost := keys.isProvable(), keys.isLost
 	wasUnderReplicated := keys.isUnderReplicated()
 	group := keys.refreshGroup(m.rankCount)
+	group.poller = poller
 	m.countUnderReplicated(countIf(keys.isUnderReplicated()) - countIf(wasUnderReplicated))
 	m.metrics.lostRangeCount += countIf(keys.isLost && !wasLost)
 	for index := 0; index < len(keys.replicas); index++ {

@@ -37,13 +37,15 @@ type node struct {
 	// epoch increases whenever the node stops or begins to run, which cancels its pending events.
 	epoch   int32
 	missing []missingRange
-	// fetching has the ranges of the running download.
-	fetching []*keyRange
+	// fetching has the ranges of the running download, which has one part of each if isFetchingPart.
+	fetching              []*keyRange
+	isFetchingPart        bool
+	fetchBytes, fetchRate float64
+	fetchEndAt            seconds
 	// reviewAt is the time of the next reviewDeferrals.
 	reviewAt seconds
 	// uplinkFreeAt and diskFreeAt are the ends of the queued uploads and proof reads.
 	uplinkFreeAt, diskFreeAt seconds
-	fetchRate                float64
 	auditCount               int
 	surplus                  []surplusRange // oldest first
 	// spareLimit is the number of ranges for which selectSpares last had room, or -1 if surplus has changed since.
@@ -52,12 +54,10 @@ type node struct {
 	positions  []*position // one for each ring
 	departedAt seconds
 	// watchers has the nodes that have noticed the present silence of this one, and silences what this one has seen of others.
-	watchers []watcher
+	watchers []*node
 	silences repairpolicy.SilenceHistory
 	// auditRetryAt is when the node next looks for disks that can take an audit.
-	auditRetryAt    seconds
-	fetchID int
-	fetchAt, refund float64
+	auditRetryAt seconds
 	join
 }
 
@@ -116,7 +116,7 @@ func newModel(config Config) *model {
 		activeCount: config.NodeCount, metrics: newMetrics(), events: eventQueue{later: map[int][]event{}},
 	}
 	if m.rankCount = quorum.GroupSize; config.SpareBytes > 0 {
-		m.rankCount = int(repairpolicy.Knob("RANK", repairpolicy.MaxSpareRank))
+		m.rankCount = repairpolicy.MaxSpareRank
 	}
 	m.countUnderReplicated(m.rangeCount) // No range has a copy yet.
 	for range config.NodeCount {

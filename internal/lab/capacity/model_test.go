@@ -141,16 +141,43 @@ func TestReturnAfterAWeekIsReclaimedBeforeItsCatchUp(t *testing.T) {
 	}
 }
 
-func TestPausesEndDeferrals(t *testing.T) {
+func TestPausesCauseFewTransfers(t *testing.T) {
 	runPauses := func(share float64) Result {
 		return runConfig(t, 100, func(config *Config) {
-			config.ChurnDuration, config.PausedShare, config.ReturnShare = 48*time.Hour, share, 1
+			config.ChurnDuration, config.PausedShare, config.ReturnShare = 96*time.Hour, share, 1
 		})
 	}
-	if quiet, paused := runPauses(0), runPauses(0.05); paused.TransferMegabits < 1.5*quiet.TransferMegabits || paused.Final.SurplusBytes != 0 {
-		t.Errorf("pauses raise the transfers from %.1f to %.1f Mbit/s and leave %g bytes of surplus, expected a factor of at least 1.5 and none",
+	if quiet, paused := runPauses(0), runPauses(0.05); paused.TransferMegabits > 1.3*quiet.TransferMegabits || paused.Final.SurplusBytes != 0 {
+		t.Errorf("pauses raise the transfers from %.1f to %.1f Mbit/s and leave %g bytes of surplus, expected a factor of at most 1.3 and none",
 			quiet.TransferMegabits, paused.TransferMegabits, paused.Final.SurplusBytes)
 	}
+}
+
+func TestSpareCopiesSaveTransfersWithinTheirLimits(t *testing.T) {
+	runSpares := func(spareBytes, capacityBytes int64) Result {
+		return runConfig(t, 100, func(config *Config) {
+			config.ChurnDuration, config.SpareBytes, config.CapacityBytes = 96*time.Hour, spareBytes, capacityBytes
+		})
+	}
+	plain, spare, tight := runSpares(0, 2e12), runSpares(100e9, 2e12), runSpares(1e12, 1.25e12)
+	if spare.TransferMegabits > 0.85*plain.TransferMegabits || spare.Final.SpareBytes > 100e9 || spare.Final.SurplusBytes != 0 {
+		t.Errorf("spare copies change the transfers from %.1f to %.1f Mbit/s and end with %+v, expected 15%% less, at most 100 GB and no surplus",
+			plain.TransferMegabits, spare.TransferMegabits, spare.Final)
+	}
+	if tight.Final.SpareBytes == 0 || tight.Final.MeanFill > maxUploadFill {
+		t.Errorf("small disks end with %+v, expected spare copies and room for uploads", tight.Final)
+	}
+}
+
+func TestUplinkLimitsAJoin(t *testing.T) {
+	runUplink := func(megabits float64) seconds {
+		return runConfig(t, 100, func(config *Config) {
+			config.ChurnDuration, config.JoinCount, config.UplinkMegabits = 0, 1, megabits
+		}).TakeOverTime.MaxSeconds
+	}
+	// A range has 7 sources.
+	requireNear(t, "take-over time at 25 Mbit/s", runUplink(25), runUplink(0), 0.01)
+	requireNear(t, "take-over time at 5 Mbit/s", runUplink(5), runUplink(0)*100/(7*5), 0.05)
 }
 
 func TestHourScalesOnlyTheUnitOfALoneReturn(t *testing.T) {

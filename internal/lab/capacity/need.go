@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 )
 
 // need is why a node lacks a range. It fetches those from needPush to needCopy, in that order.
@@ -16,8 +17,10 @@ const (
 	needPush
 	// needUrgent plus its number of live copies is for a range that has fewer than 6 provers.
 	needUrgent
+	// needPart is for a deferred range that the node copies provisionally.
+	needPart need = iota + quorum.Proof
 	// needUpdate is for a stale copy that a joining node has yet to take over, and needCatchUp for one that is in the group.
-	needUpdate need = iota + quorum.Proof
+	needUpdate
 	needCatchUp
 	needRepair
 	// needCopy is for any other range that a joining node has yet to take over.
@@ -27,26 +30,24 @@ const (
 	// needInherited is for a range that a joining node defers from its next step on.
 	needInherited
 	needDeferred
-	// needPoll is for a deferred range whose next poll would start the copy.
+	// needPoll is for a deferred range that has fewer than 6 running holders, and awaits its next poll.
 	needPoll
-	// needWatch is for a deferred range that has 6 holders only with the silent members of its group.
-	needWatch
 	// needSource is for a range that no running node has.
 	needSource
 )
 
-func (n need) isRepair() bool   { return n >= needPush && n < needUpdate || n == needRepair }
-func (n need) isDeferred() bool { return n >= needDeferred && n <= needWatch }
+func (n need) isRepair() bool   { return n >= needPush && n < needPart || n == needRepair }
+func (n need) isDeferred() bool { return n == needDeferred || n == needPoll || n == needPart }
 
 // missingRange is a range that a node lacks. It repeats what choosing a fetch needs, so that no range has to be read for that.
 type missingRange struct {
 	keys *keyRange
 	// deadline is the end of a deferral, and otherwise when the range became missing.
-	deadline                  seconds
-	cellOrder                 uint32
-	need                      need
-	isSpeculative, isCanceled bool
-	copied                    float64
+	deadline  seconds
+	cellOrder uint32
+	need      need
+	// partCount is the parts that provisional copies have fetched.
+	partCount uint8
 }
 
 func (n *node) findMissing(keys *keyRange) int {
@@ -80,25 +81,18 @@ func (m *model) findNeed(keys *keyRange, rank int, group *groupState) need {
 	default:
 		return needCopy
 	}
-	if suspend > 0 && current.need.isRepair() && int(keys.proverCount)+group.copierCount-countIf(current.node.isRunning) >= quorum.Proof {
-		if l := &current.node.missing[current.node.findMissing(keys)]; l.deadline > m.now && (l.isSpeculative || suspend > 1) && (suspend < 3 || !slices.Contains(current.node.fetching, keys)) {
-			group.copierCount -= countIf(current.node.isRunning)
-			if slices.Contains(current.node.fetching, keys) && !l.isCanceled {
-				b := min((m.now-current.node.fetchAt)*current.node.fetchRate, m.costs.rangeBytes-l.copied)
-				l.copied += b
-				l.isCanceled = true
-				current.node.refund += m.costs.rangeBytes - l.copied
-			}
-			return needDeferred
-		}
-	}
 	if m.costs.repairDelay > 0 && !current.need.isRepair() {
-		// Of two members that have deferred a range, the nearer one copies.
-		if holderCount := int(keys.proverCount) + group.copierCount; holderCount >= quorum.Proof {
+		holders := repairpolicy.Group{HolderCount: int(keys.proverCount) + group.copierCount, SilentCount: group.silentCount}
+		switch action := repairpolicy.ChooseAction(holders, current.node.silences); {
+		case holders.HolderCount >= quorum.Proof:
 			return needDeferred
-		} else if holderCount+group.silentCount >= quorum.Proof {
-			return needWatch
-		} else if group.copierCount += countIf(current.node.isRunning); !group.hasChanged {
+		case action == repairpolicy.ActionCopyPart && (current.need == needPart || group.isPolledBy(current.node)):
+			return needPart
+		case action != repairpolicy.ActionRepair:
+			return needPoll
+		}
+		// Of two members that have deferred a range, the nearer one copies.
+		if group.copierCount += countIf(current.node.isRunning); !group.isPolledBy(current.node) {
 			return needPoll
 		}
 	}
@@ -124,31 +118,29 @@ func (m *model) setNeed(keys *keyRange, current *replica, next need) {
 		index = member.findMissing(keys)
 	}
 	lacked := &member.missing[index]
-	if lacked.need = next; next.isDeferred() && !previous.isDeferred() && previous != needInherited && !previous.isRepair() {
+	if lacked.need = next; next.isDeferred() && !previous.isDeferred() && previous != needInherited {
 		lacked.deadline = m.now + m.costs.repairDelay
 	}
 	switch next {
 	case needNone:
 		member.missing = removeItem(member.missing, index)
-	case needDeferred, needPoll, needWatch:
+	case needDeferred, needPoll, needPart:
 		m.scheduleReview(member, m.findReviewTime(member, lacked))
 	}
-	if preempt > 0 && next != needNone && next < needUpdate {
- m.wake(member)
-}
 	if len(member.fetching) == 0 && (next != needNone && next <= needCopy || !member.isActive) {
 		m.wake(member)
 	}
 }
 
-// findReviewTime returns when the deferral of lacked ends unless its group changes. A node polls once per lease, and confirms a silence.
+// findReviewTime returns the deadline of lacked, or the next poll if that may start a copy. A node polls once per lease.
 func (m *model) findReviewTime(member *node, lacked *missingRange) seconds {
-	if lacked.need == needDeferred {
+	if lacked.need != needPoll {
 		return lacked.deadline
 	}
-	lease := m.costs.leaseSeconds / polls
-	_, phase := math.Modf((m.now + 1e-3 + float64(member.hash)) / lease)
-	return min(lacked.deadline, m.now+1e-3+lease*(1-phase))
+	const roundingSeconds = 1e-3
+	lease, after := m.costs.leaseSeconds, m.now+roundingSeconds
+	_, phase := math.Modf((after + float64(member.hash)) / lease)
+	return min(lacked.deadline, after+lease*(1-phase))
 }
 
 func (m *model) scheduleReview(member *node, time seconds) {
@@ -162,26 +154,22 @@ func (m *model) scheduleReview(member *node, time seconds) {
 	}
 }
 
-// reviewDeferrals starts the repair of the ranges of member that are due or at risk.
+// reviewDeferrals starts the repair of the ranges of member that are due, and polls those at risk.
 func (m *model) reviewDeferrals(member *node) {
 	member.reviewAt = math.Inf(1)
 	next := member.reviewAt
-	// Ending a deferral changes no group, so it neither adds nor removes a missing range.
+	// Neither changes a group, so it neither adds nor removes a missing range.
 	for index := range member.missing {
 		lacked := &member.missing[index]
-		if !lacked.need.isDeferred() {
-			continue
-		}
-		repairAt := lacked.deadline
-		if lacked.need == needWatch {
-			repairAt = min(repairAt, m.now+m.watchSilentMembers(member, lacked.keys))
-		}
-		if lacked.need == needPoll || repairAt <= m.now+1e-3 {
-			lacked.isSpeculative = lacked.need == needWatch
+		if lacked.need.isDeferred() && lacked.deadline <= m.now {
 			m.setNeed(lacked.keys, lacked.keys.findReplica(member), needRepair)
 			m.refreshRange(lacked.keys)
-		} else {
-			next = min(next, repairAt, m.findReviewTime(member, lacked))
+		} else if lacked.need == needPoll {
+			lacked.keys.watchSilentMembers(member)
+			m.refreshPolledRange(lacked.keys, member)
+		}
+		if lacked.need.isDeferred() {
+			next = min(next, m.findReviewTime(member, lacked))
 		}
 	}
 	m.scheduleReview(member, next)

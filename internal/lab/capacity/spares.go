@@ -45,9 +45,6 @@ func (m *model) selectSpares(member *node) {
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *surplusRange) int {
-		if flat > 0 {
-			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.displacedAt, a.displacedAt))
-		}
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.keys.point, b.keys.point))
 	})
 	for _, kept := range candidates[:limit] {

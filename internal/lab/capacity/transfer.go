@@ -3,6 +3,8 @@ package capacity
 import (
 	"cmp"
 	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 )
 
 // minDownloadShare is the fraction of a range up to which a download takes in further ranges.
@@ -10,15 +12,6 @@ const minDownloadShare = 0.125
 
 // startFetch starts the next download of member, or advances its take-over. A download has one range, or several that lack little.
 func (m *model) startFetch(member *node) {
-	if preempt > 0 && len(member.fetching) == 1 {
-		if i := member.findMissing(member.fetching[0]); i >= 0 && member.missing[i].need >= needUpdate && slices.ContainsFunc(member.missing, func(l missingRange) bool { return l.need < needUpdate }) {
-			b := (m.now - member.fetchAt) * member.fetchRate
-			member.missing[i].copied += b
-			if m.isMeasuring() { m.metrics.transferredBytes += b }
-			member.fetching = member.fetching[:0]
-			member.fetchID++
-		}
-	}
 	if len(member.fetching) > 0 {
 		return
 	}
@@ -37,41 +30,44 @@ func (m *model) startFetch(member *node) {
 		return
 	}
 	bytes, end := 0.0, m.now
-	addRange := func(keys *keyRange) {
-		lackingBytes := m.costs.rangeBytes * float64(keys.findReplica(member).lackingShare)
-		lackingBytes = max(lackingBytes-member.missing[member.findMissing(keys)].copied, 1)
-		member.fetchAt = m.now
+	member.isFetchingPart = lacked.need == needPart
+	addRange := func(added *missingRange) {
+		keys := added.keys
+		lackingBytes := m.costs.rangeBytes * (float64(keys.findReplica(member).lackingShare) - float64(added.partCount)/repairpolicy.PartCount)
+		if member.isFetchingPart {
+			lackingBytes = m.costs.rangeBytes / repairpolicy.PartCount
+		}
 		member.fetching, bytes, end = append(member.fetching, keys), bytes+lackingBytes, max(end, m.reserveUplinks(keys, member, lackingBytes))
 	}
-	addRange(keys)
+	addRange(lacked)
 	for index := 0; index < len(member.missing) && bytes < minDownloadShare*m.costs.rangeBytes; index++ {
 		if other := &member.missing[index]; other.need == lacked.need && other != lacked {
-			addRange(other.keys)
+			addRange(other)
 		}
 	}
-	rate := m.costs.downloadRate
-	if lacked.need < needUpdate { rate *= split
-		if preempt > 1 { end = m.now + bytes/(5*m.costs.uploadRate) }
-	}
-	id := member.fetchID
-	end = max(end, m.now+bytes/rate)
-	member.fetchRate = bytes / max(end-m.now, 1e-9)
-	m.schedule(end, member, func() { if id == member.fetchID { m.finishFetch(member, bytes) } })
+	end = max(end, m.now+bytes/m.costs.downloadRate)
+	member.fetchBytes, member.fetchRate = bytes, bytes/max(end-m.now, 1e-9)
+	m.scheduleFetchEnd(member, end)
+}
+
+func (m *model) scheduleFetchEnd(member *node, end seconds) {
+	member.fetchEndAt = end
+	m.schedule(end, member, func() { m.finishFetch(member) })
 }
 
 // finishFetch stores the downloaded ranges that member still needs.
-func (m *model) finishFetch(member *node, bytes float64) {
+func (m *model) finishFetch(member *node) {
 	if m.wake(member); m.isMeasuring() {
-		m.metrics.transferredBytes += bytes - member.refund
+		m.metrics.transferredBytes += member.fetchBytes
 	}
-	member.refund = 0
 	for _, keys := range member.fetching {
 		fetched := keys.findReplica(member)
 		if fetched == nil || fetched.need == needNone || fetched.need == needSource {
 			continue
 		}
-		if l := &member.missing[member.findMissing(keys)]; l.isCanceled {
-			l.isCanceled = false
+		lacked := &member.missing[member.findMissing(keys)]
+		if member.isFetchingPart && lacked.partCount < repairpolicy.PartCount-1 {
+			lacked.partCount++
 			continue
 		}
 		previous := *fetched

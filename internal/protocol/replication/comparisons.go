@@ -83,8 +83,8 @@ func (s *comparisonService) takeHintedKeys() (keys record.RangeSet) {
 	return keys
 }
 
-// fetchMissedWrites fetches the records of a hinted part of a deferred cell, which stays deferred. It returns true on success.
-func (s *comparisonService) fetchMissedWrites(part placement.Cell) bool {
+// fetchDeferredPart fetches the records of a part of a deferred cell, which stays deferred. It returns true on success.
+func (s *comparisonService) fetchDeferredPart(part placement.Cell) bool {
 	c := s.newComparison(part, transport.ClassRepair)
 	return c != nil && c.askMembers(c.standing.GetMembers(part.Group), nil).Outcome != voting.OutcomeFailed && !c.fetcher.isStopped()
 }

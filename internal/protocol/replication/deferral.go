@@ -12,11 +12,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
-// pollConfirmationDivisor gives the part of a lease after which a poll with a silent member is repeated, so that a short stall starts no copy.
-const pollConfirmationDivisor = 16
+// pollTimeDivisor gives the part of a lease that a poll may take.
+const pollTimeDivisor = 16
 
 // hintTimeout is the time within which a hint follows a write that got no reply.
 const hintTimeout = requestTimeout + 5*maintenanceInterval
@@ -34,8 +35,10 @@ type deferredCell struct {
 // runDeferralPolls polls the group of each deferred cell when that group changes, and once per lease.
 func (s *Service) runDeferralPolls() {
 	changed, cells := s.Membership.Subscribe(), map[record.Range]*deferredCell{}
+	silences := newSilenceTracker(s.Network.DepartureTimeout())
 	for {
 		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
+		silences.removeEnded(now, func(position placement.Position) bool { return standing.GetMember(position) != nil })
 		current, timeout := map[record.Range]*deferredCell{}, sched.Forever
 		waiting := standing.Ledger.ListDeferredKeys().Subtract(standing.Ledger.ListDueKeys(now))
 		if !standing.HasLease(now) {
@@ -51,7 +54,7 @@ func (s *Service) runDeferralPolls() {
 			}
 			if now >= deferred.pollAt {
 				if deferred.pollAt = now.Add(s.Network.LeaseDuration()); !deferred.isPolling.Swap(true) {
-					s.Runtime.Go(func() { s.reviewDeferral(deferred) })
+					s.Runtime.Go(func() { s.reviewDeferral(deferred, silences) })
 				}
 			}
 			current[cell.Range], timeout = deferred, min(timeout, deferred.pollAt.Sub(now))
@@ -61,23 +64,57 @@ func (s *Service) runDeferralPolls() {
 	}
 }
 
-// reviewDeferral ends the deferral of a cell if a poll gives a reason.
-func (s *Service) reviewDeferral(deferred *deferredCell) {
+// reviewDeferral polls the group of a deferred cell, and acts on the result.
+func (s *Service) reviewDeferral(deferred *deferredCell, silences *silenceTracker) {
 	defer deferred.isPolling.Store(false)
-	earlierCount, _ := s.Store.CountRange(deferred.cell.Range)
-	standing, answers := s.pollHolders(deferred.cell)
-	if slices.ContainsFunc(deferred.cell.Group, func(position placement.Position) bool {
-		return answers[position] == nil && position != standing.Self.Position()
-	}) {
-		sched.Sleep(s.Runtime, s.Network.LeaseDuration()/pollConfirmationDivisor)
-		standing, answers = s.pollHolders(deferred.cell)
-	}
-	poll := s.buildPoll(standing, deferred, answers)
+	cell := deferred.cell
+	earlierCount, _ := s.Store.CountRange(cell.Range)
+	standing, answers := s.pollHolders(cell)
+	silences.addAnswers(s.Runtime.Now(), answers)
+	poll := s.buildPoll(standing, cell, answers, silences)
 	poll.HasMissedWrite = s.hasMissedWrite(deferred, answers, earlierCount)
-	if _, isSameGroup := s.Membership.GetStanding().MatchGroup(deferred.cell.Range, deferred.cell.Group.ComputeID()); !isSameGroup {
+	holderCount := deferred.countHolders(standing, answers, poll.CellBytes)
+	if _, isSameGroup := s.Membership.GetStanding().MatchGroup(cell.Range, cell.Group.ComputeID()); !isSameGroup {
 		return
 	}
-	s.endDeferral(deferred.cell.Range, poll.FindRepairReason())
+	s.endDeferral(cell.Range, poll.FindRepairReason())
+	s.adoptDeadline(cell.Range, answers)
+	silent := slices.DeleteFunc(slices.Clone(cell.Group), func(position placement.Position) bool {
+		return answers[position] != nil || position == standing.Self.Position()
+	})
+	switch silences.chooseAction(holderCount, silent) {
+	case repairpolicy.ActionWait:
+	case repairpolicy.ActionCopyPart:
+		s.copyProvisionally(cell, holderCount, silent, silences)
+	case repairpolicy.ActionRepair:
+		s.endDeferral(cell.Range, "fewer than 6 members have the cell or are copying it")
+	}
+}
+
+// copyProvisionally fetches the parts of a deferred cell for as long as the silence of the members at silent justifies that.
+// The parts of an earlier call cost one summary each.
+func (s *Service) copyProvisionally(cell placement.Cell, holderCount int, silent []placement.Position, silences *silenceTracker) {
+	isCopied, part := true, cell
+	for index := range repairpolicy.PartCount {
+		standing := s.Membership.GetStanding()
+		_, isSameGroup := standing.MatchGroup(cell.Range, cell.Group.ComputeID())
+		if !isSameGroup || s.getRemainingDelay(standing, cell.Range) <= 0 || silences.chooseAction(holderCount, silent) != repairpolicy.ActionCopyPart {
+			return
+		}
+		part.Range = record.Range{First: cell.Range.Interpolate(index, repairpolicy.PartCount), Last: cell.Range.Interpolate(index+1, repairpolicy.PartCount)}
+		isCopied = s.comparisons.fetchDeferredPart(part) && isCopied
+		answers := s.pollMembers(standing, cell, standing.GetMembers(silent))
+		silences.addAnswers(s.Runtime.Now(), answers)
+		remaining := slices.DeleteFunc(slices.Clone(silent), func(position placement.Position) bool { return answers[position] != nil })
+		holderCount, silent = holderCount+len(silent)-len(remaining), remaining
+	}
+	if isCopied {
+		s.endDeferral(cell.Range, "the cell was copied while a member was silent")
+	}
+}
+
+// adoptDeadline shortens the deferral of keys to the least delay that answers pass on.
+func (s *Service) adoptDeadline(keys record.Range, answers map[placement.Position]*wire.SummaryAnswer) {
 	delay := sched.Forever
 	for _, answer := range answers {
 		if answer != nil && answer.InheritedDelay > 0 && answer.InheritedDelay <= s.Network.Scale(voting.MaxRepairDelay) {
@@ -88,9 +125,9 @@ func (s *Service) reviewDeferral(deferred *deferredCell) {
 		return
 	}
 	// The parts of a cell can have different deadlines. A difference below the time of a poll is noise, and not worth a write of the ledger.
-	ledger, latestAt := s.Membership.GetStanding().Ledger, s.Runtime.Now().Add(delay+s.Network.LeaseDuration()/pollConfirmationDivisor)
-	if ledger.ListDeferredKeys().Subtract(ledger.ListDueKeys(latestAt)).Overlaps(deferred.cell.Range) {
-		s.Membership.ShortenDeferral(deferred.cell.Range, delay)
+	ledger, latestAt := s.Membership.GetStanding().Ledger, s.Runtime.Now().Add(delay+s.Network.LeaseDuration()/pollTimeDivisor)
+	if ledger.ListDeferredKeys().Subtract(ledger.ListDueKeys(latestAt)).Overlaps(keys) {
+		s.Membership.ShortenDeferral(keys, delay)
 	}
 }
 
@@ -162,6 +199,11 @@ func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[pl
 			members = append(members, member)
 		}
 	}
+	return standing, s.pollMembers(standing, cell, members)
+}
+
+// pollMembers returns the totals and reports of members for cell. Those of silent members are nil.
+func (s *Service) pollMembers(standing *membership.Standing, cell placement.Cell, members []*identity.Member) map[placement.Position]*wire.SummaryAnswer {
 	results, answers := sched.NewQueue[summaryResult](s.Runtime), map[placement.Position]*wire.SummaryAnswer{}
 	query := wire.SummaryQuery{Range: cell.Range, Group: cell.Group.ComputeID(), RemainingDelay: s.getRemainingDelay(standing, cell.Range)}
 	for _, member := range members {
@@ -171,7 +213,7 @@ func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[pl
 		result, _ := results.Pop(sched.Forever)
 		answers[result.reply.Peer.Position()] = result.answer
 	}
-	return standing, answers
+	return answers
 }
 
 // listDisplacers returns the joining members that will enter the group of cell, if the node will be outside of it then.
@@ -183,42 +225,60 @@ func listDisplacers(standing *membership.Standing, cell placement.Cell) []placem
 	return slices.DeleteFunc(slices.Clone(future), cell.Group.Contains)
 }
 
-// listAdvancingDisplacers is listDisplacers, but returns none if any of them is silent or blocked, and so may never take the cell over.
-func listAdvancingDisplacers(standing *membership.Standing, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer) []placement.Position {
+// listAdvancingDisplacers is listDisplacers, but returns none if any of them may never take the cell over:
+// it is blocked, or it is silent and isLost holds for it.
+func listAdvancingDisplacers(standing *membership.Standing, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer,
+	isLost func(placement.Position) bool,
+) []placement.Position {
 	displacers := listDisplacers(standing, cell)
 	if slices.ContainsFunc(displacers, func(position placement.Position) bool {
-		return answers[position] == nil || answers[position].IsJoinBlocked
+		answer := answers[position]
+		return answer == nil && isLost(position) || answer != nil && answer.IsJoinBlocked
 	}) {
 		return nil
 	}
 	return displacers
 }
 
-// buildPoll also replaces deferred.missingBytes. A complete member counts in any view, because it may not have heard of the eviction yet.
-func (s *Service) buildPoll(standing *membership.Standing, deferred *deferredCell, answers map[placement.Position]*wire.SummaryAnswer) (poll voting.Poll) {
-	cell, ownPositions, missingBytes := deferred.cell, standing.Self.Certificate.GetRingPositions(), map[placement.Position]int64{}
-	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return answers[member.Position()] == nil })
-	_, poll.OwnBytes = s.Store.CountRange(cell.Range)
-	for _, member := range members {
-		poll.CellBytes = max(poll.CellBytes, answers[member.Position()].Parts[0].Bytes)
-	}
-	for _, member := range members {
-		position, holding := member.Position(), voting.HoldingComplete
-		if answer := answers[position]; !answer.IsWholeCopy() {
-			missingBytes[position], holding = poll.CellBytes-answer.Parts[0].Bytes, voting.HoldingCopying
-			previousBytes, wasIncomplete := deferred.missingBytes[position]
+// countHolders returns the other members that have the cell, which has cellBytes, or are copying it. It replaces d.missingBytes.
+// A complete member counts in any view, because it may not have heard of the eviction yet.
+func (d *deferredCell) countHolders(standing *membership.Standing, answers map[placement.Position]*wire.SummaryAnswer, cellBytes int64) (count int) {
+	ownPositions, missingBytes := standing.Self.Certificate.GetRingPositions(), map[placement.Position]int64{}
+	// Two members can have deferred different parts of the cell. Both must compare their distances to the same key.
+	lastKey := standing.Ring.FindCell(record.Range{First: d.cell.Range.First, Last: record.FullRange.Last}).Range.Last
+	for _, member := range standing.GetMembers(d.cell.Group) {
+		position := member.Position()
+		answer := answers[position]
+		if answer == nil {
+			continue
+		}
+		if !answer.IsWholeCopy() {
+			missingBytes[position] = cellBytes - answer.Parts[0].Bytes
+			previousBytes, wasIncomplete := d.missingBytes[position]
 			isStalled := answer.LacksSpace || wasIncomplete && missingBytes[position] >= previousBytes
-			if isStalled || answer.IsDeferred && ownPositions.IsNearer(cell.Range.First, member.Certificate.GetRingPositions()) {
-				holding = voting.HoldingNone
+			// Of two members that defer, the nearer one copies, unless the other has a spare copy and so is about to end its deferral.
+			isWaiting := answer.IsDeferred && !voting.IsCopyCheap(answer.Parts[0].Bytes, cellBytes)
+			if isStalled || isWaiting && ownPositions.IsNearer(lastKey, member.Certificate.GetRingPositions()) {
+				continue
 			}
 		}
-		poll.Holdings = append(poll.Holdings, holding)
+		count++
 	}
-	deferred.missingBytes = missingBytes
+	d.missingBytes = missingBytes
+	return count
+}
+
+// buildPoll returns all but HasMissedWrite. A silent newcomer stays due until its eviction is overdue.
+func (s *Service) buildPoll(standing *membership.Standing, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer, silences *silenceTracker) (poll voting.Poll) {
+	_, poll.OwnBytes = s.Store.CountRange(cell.Range)
+	for _, position := range cell.Group {
+		if answer := answers[position]; answer != nil {
+			poll.CellBytes = max(poll.CellBytes, answer.Parts[0].Bytes)
+		}
+	}
 	formerHolders := standing.Ledger.ListFormerHolders(cell.Range)
-	poll.IsNewcomerDue = slices.ContainsFunc(listAdvancingDisplacers(standing, cell, answers), func(position placement.Position) bool {
-		return formerHolders.FindHolder(position) == nil
-	})
+	displacers := listAdvancingDisplacers(standing, cell, answers, silences.isEvictionOverdue)
+	poll.IsNewcomerDue = slices.ContainsFunc(displacers, func(position placement.Position) bool { return formerHolders.FindHolder(position) == nil })
 	for _, named := range formerHolders {
 		switch answer, isAsked := answers[named.Tenure.Position]; {
 		case cell.Group.Contains(named.Tenure.Position):
@@ -241,7 +301,7 @@ func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 	}
 	self := standing.Self.Position()
 	isReturner := answer.Report.FormerHolders.FindHolder(self) != nil
-	isCopyNeeded := !answer.IsDeferred && len(listAdvancingDisplacers(standing, cell, answers)) == 0
+	isCopyNeeded := !answer.IsDeferred && len(listAdvancingDisplacers(standing, cell, answers, func(placement.Position) bool { return true })) == 0
 	if isReturner || isCopyNeeded {
 		return false
 	}

@@ -353,7 +353,7 @@ func (r *repairScheduler) startMissedWrites(part placement.Cell) {
 		return
 	}
 	s.Runtime.Go(func() {
-		r.results.Push(comparisonResult{keys: part.Range, isComplete: s.fetchMissedWrites(part), isMissedWrite: true})
+		r.results.Push(comparisonResult{keys: part.Range, isComplete: s.fetchDeferredPart(part), isMissedWrite: true})
 		s.repairSignal.Notify()
 	})
 }

@@ -1,63 +1,57 @@
+// Package repairpolicy decides when a node copies a deferred cell, and how many spare copies it keeps.
+// The daemon and the capacity model both use it. It performs no I/O, and no safety rule depends on it.
 package repairpolicy
 
-import (
-	"os"
-	"slices"
-	"strconv"
-	"time"
+import "github.com/fenwick-commons/fenwick/internal/core/quorum"
 
-	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+// PartCount is the number of parts of a provisional copy, which can stop after each.
+const PartCount = 16
+
+// maxScore bounds the silences that a SilenceHistory needs to change its prediction.
+const maxScore = 4
+
+// SilenceHistory has how the latest silences that a node's polls found have ended. The zero value predicts no eviction.
+type SilenceHistory struct {
+	// score is the evictions less the recoveries, saturated at maxScore in both directions.
+	score int8
+}
+
+// AddEviction records that a silent member was evicted.
+func (h *SilenceHistory) AddEviction() { h.score = min(h.score+1, maxScore) }
+
+// AddRecovery records that a silent member has answered again.
+func (h *SilenceHistory) AddRecovery() { h.score = max(h.score-1, -maxScore) }
+
+// Group is what a poll has shown about the other members of the group of a deferred cell.
+type Group struct {
+	// HolderCount is the members that have the cell or are copying it, and SilentCount those that have not answered.
+	HolderCount, SilentCount int
+	// IsEvictionOverdue reports that a member has been silent for a departure timeout, so that its eviction may never come.
+	IsEvictionOverdue bool
+}
+
+// Action is what a node does about a deferred cell before its deadline.
+type Action uint8
+
+const (
+	// ActionWait copies nothing until the next poll.
+	ActionWait Action = iota
+	// ActionCopyPart continues a provisional copy: the cell stays deferred, and the node decides again after one part.
+	ActionCopyPart
+	// ActionRepair ends the deferral.
+	ActionRepair
 )
 
-func Knob(name string, d float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
-		return v
+// ChooseAction never ends a deferral because of a silence, which may be a pause. It copies meanwhile if the silence is
+// probably a departure, or if too few members answer for a write. See journal/decisions/silent-members.md.
+func ChooseAction(group Group, history SilenceHistory) Action {
+	switch {
+	case group.HolderCount >= quorum.Proof:
+		return ActionWait
+	case group.HolderCount+group.SilentCount < quorum.Proof:
+		return ActionRepair
+	case history.score > 0 || group.IsEvictionOverdue || group.HolderCount+1 < quorum.Write:
+		return ActionCopyPart
 	}
-	return d
-}
-
-var fixed, sum, three, historyLength, ratio = Knob("GRACE", -1), Knob("SUM", 0), Knob("THREE", 0), int(Knob("HIST", 32)), Knob("RATIO", 1)
-
-type silence struct {
-	duration  time.Duration
-	isEvicted bool
-}
-
-type SilenceHistory struct{ silences []silence }
-
-func (h *SilenceHistory) AddSilence(duration time.Duration, isEvicted bool) {
-	h.silences = append(h.silences[max(len(h.silences)+1-historyLength, 0):], silence{duration, isEvicted})
-}
-
-func (h *SilenceHistory) ComputeGracePeriod(timeout time.Duration) time.Duration {
-	if fixed >= 0 {
-		return time.Duration(fixed * float64(time.Minute))
-	}
-	pauses := []time.Duration{timeout, timeout}
-	for _, s := range h.silences {
-		if !s.isEvicted {
-			pauses = append(pauses, s.duration)
-		}
-	}
-	slices.Sort(pauses)
-	index := len(pauses) - 1 - int(ratio*float64(len(h.silences)+2-len(pauses)))
-	if index < 0 {
-		return timeout / 32
-	}
-	return min(max(pauses[index], timeout/32), timeout)
-}
-
-func ComputeRepairWait(holderCount int, silences []time.Duration, grace time.Duration) time.Duration {
-	if three > 0 && holderCount <= int(three) {
-		grace = 19 * time.Second
-	}
-	_ = quorum.Proof
-	if sum > 0 {
-		var total time.Duration
-		for _, s := range silences {
-			total += s
-		}
-		return (grace - total) / time.Duration(len(silences))
-	}
-	return grace - slices.Max(silences)
+	return ActionWait
 }

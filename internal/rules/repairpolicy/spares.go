@@ -3,8 +3,8 @@ package repairpolicy
 import "github.com/fenwick-commons/fenwick/internal/core/quorum"
 
 // MaxSpareRank is the last rank, counted from 1, at which a node keeps a spare copy of a key. One with rank 8 enters the group
-// at its next departure, one with rank 9 at the second, and so on. Each rank has a seventh as many bytes as the node's own range.
-const MaxSpareRank = quorum.GroupSize + 3
+// at its next departure, one with rank 9 at the second, and so on. Joining members count too.
+const MaxSpareRank = quorum.GroupSize + 5
 
 // spareHeadroomDivisor gives the part of the capacity that spare copies leave for uploads. Their release takes proofs, and so time.
 const spareHeadroomDivisor = 16

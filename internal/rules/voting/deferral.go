@@ -3,7 +3,6 @@ package voting
 import (
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
@@ -56,24 +55,16 @@ func ComputeRepairDelay(storedBytes, delayBytes int64) time.Duration {
 	return time.Duration(min(float64(time.Hour)*float64(storedBytes)/float64(delayBytes), float64(MaxRepairDelay)))
 }
 
-// Holding is what a poll has shown about another member of the group of a deferred cell.
-type Holding uint8
-
-// The holdings.
-const (
-	// HoldingNone is that of a member that is silent, has stalled, lacks space, or would leave the copy to this node, which is nearer.
-	HoldingNone Holding = iota
-	// HoldingCopying is that of a nearer member that is not complete, and lacks fewer bytes than at the previous poll, if there was one.
-	HoldingCopying
-	HoldingComplete
-)
-
 // cheapCopyDivisor is the inverse of the largest share of a cell whose copy is not worth deferring.
 const cheapCopyDivisor = 16
 
-// Poll is the state of a deferred cell.
+// IsCopyCheap reports whether a member that stores storedBytes of a cell with cellBytes copies the rest at once.
+func IsCopyCheap(storedBytes, cellBytes int64) bool {
+	return cellBytes-storedBytes <= cellBytes/cheapCopyDivisor
+}
+
+// Poll is the state of a deferred cell. Package repairpolicy judges the number of its holders.
 type Poll struct {
-	Holdings []Holding
 	// CellBytes is the most that any member of the group stores in the cell, and OwnBytes what this node does.
 	CellBytes, OwnBytes int64
 	// IsHolderAway reports that a former holder is evicted, or joining and silent.
@@ -88,18 +79,10 @@ type Poll struct {
 
 // FindRepairReason returns why the node must copy the cell before its deadline, or "".
 func (p *Poll) FindRepairReason() string {
-	holderCount := 0
-	for _, holding := range p.Holdings {
-		if holding != HoldingNone {
-			holderCount++
-		}
-	}
 	switch {
-	case holderCount < quorum.Proof:
-		return "fewer than 6 members have the cell or are copying it"
 	case p.HasMissedWrite:
 		return "this node has missed a write that no hint has named"
-	case p.CellBytes-p.OwnBytes <= p.CellBytes/cheapCopyDivisor:
+	case IsCopyCheap(p.OwnBytes, p.CellBytes):
 		return "little is left to copy"
 	case !p.IsHolderAway && !p.IsNewcomerDue && p.ReturnerBytes < p.CellBytes/2:
 		return "no member can return with the records"

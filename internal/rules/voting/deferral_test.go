@@ -2,7 +2,6 @@ package voting
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 )
@@ -21,9 +20,7 @@ func TestFindRepairReason(t *testing.T) {
 		change   func(*Poll)
 		expected bool
 	}{
-		{"6 complete members", func(*Poll) {}, false},
-		{"5 complete members", func(p *Poll) { p.Holdings[0] = HoldingNone }, true},
-		{"5 complete members and a nearer one that copies", func(p *Poll) { p.Holdings[0] = HoldingCopying }, false},
+		{"evicted holder", func(*Poll) {}, false},
 		{"a sixteenth is missing", func(p *Poll) { p.OwnBytes = 1500 }, true},
 		{"over a sixteenth is missing", func(p *Poll) { p.OwnBytes = 1499 }, false},
 		{"revocation", func(p *Poll) { p.IsHolderAway = false }, true},
@@ -31,7 +28,7 @@ func TestFindRepairReason(t *testing.T) {
 		{"return with half of the cell", func(p *Poll) { p.IsHolderAway, p.ReturnerBytes = false, 800 }, false},
 		{"return with less", func(p *Poll) { p.IsHolderAway, p.ReturnerBytes = false, 799 }, true},
 	} {
-		poll := Poll{Holdings: slices.Repeat([]Holding{HoldingComplete}, 6), CellBytes: 1600, IsHolderAway: true}
+		poll := Poll{CellBytes: 1600, IsHolderAway: true}
 		testCase.change(&poll)
 		if reason := poll.FindRepairReason(); (reason != "") != testCase.expected {
 			t.Errorf("%s: the reason is %q, but a repair is expected = %t", testCase.name, reason, testCase.expected)

@@ -61,7 +61,11 @@ func runDeferralTest(t *testing.T, name string, script func(f *guardFixture, evi
 func TestDeferralEnds(t *testing.T) {
 	t.Parallel()
 	for name, cause := range map[string]func(f *guardFixture, evicted, successor *member){
-		"silent holder": func(f *guardFixture, _, _ *member) { f.pauseNode(f.nearest[0]) },
+		"3 silent holders": func(f *guardFixture, _, _ *member) {
+			for _, holder := range f.nearest[:3] {
+				f.pauseNode(holder)
+			}
+		},
 		"stalled holder": func(f *guardFixture, _, _ *member) {
 			f.limitResponders(wire.MethodFetch, f.nearest[0])
 			f.wipeDisk(f.nearest[0])

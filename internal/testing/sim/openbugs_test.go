@@ -104,28 +104,6 @@ func TestKnownBugLeaversBesideADestroyedMember(t *testing.T) {
 	})
 }
 
-func TestKnownBugPauseEndsADeferral(t *testing.T) {
-	t.Parallel()
-	runKnownBug(t, "K73", guardMemberCount, func(f *guardFixture) error {
-		f.networkFile.RepairDelayBytes = 1
-		for range 2 * guardMemberCount {
-			f.callThrough(f.nearest[0], f.writeRecord, f.createRecord())
-		}
-		successor := f.nearest[groupSize]
-		f.evictMember(f.nearest[0])
-		f.requireDeferral(successor, true)
-		resume := f.pauseNode(f.nearest[0])
-		f.sleep(f.networkFile.DepartureTimeout() * 3 / 4)
-		resume()
-		f.sleep(settleDuration)
-		f.require(f.nearest[0].getIncarnation() == 0, "%v was evicted during its pause", f.nearest[0])
-		if !successor.isDeferring(f.saved.Key) {
-			return fmt.Errorf("%v has copied a deferred cell because of a pause that ended before an eviction", successor)
-		}
-		return nil
-	})
-}
-
 func TestKnownBugSlowLogSyncBlocksPruning(t *testing.T) {
 	t.Parallel()
 	runKnownBug(t, "K73", guardMemberCount, func(f *guardFixture) error {

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+)
+
+// pauseBriefly pauses m for longer than the time between two polls, but not until its eviction.
+func (f *guardFixture) pauseBriefly(m *member) {
+	resume := f.pauseNode(m)
+	f.sleep(f.networkFile.DepartureTimeout() * 3 / 4)
+	resume()
+	f.sleep(settleDuration)
+	f.require(m.getIncarnation() == 0, "%v was evicted during its pause", m)
+}
+
+func TestPauseEndsNoDeferral(t *testing.T) {
+	t.Parallel()
+	runDeferralTest(t, "one holder", func(f *guardFixture, _, successor *member) {
+		f.pauseBriefly(f.nearest[0])
+		f.requireDeferral(successor, true)
+	})
+}
+
+func TestSilentHolderIsReplaced(t *testing.T) {
+	t.Parallel()
+	runDeferralTest(t, "at its eviction", func(f *guardFixture, _, successor *member) {
+		silent := f.nearest[0]
+		f.pauseNode(silent)
+		isEvicted := func() bool { return f.getKnownState(successor, silent) == identity.StateDeparted }
+		f.require(f.waitUntil(2*f.networkFile.DepartureTimeout(), 100*time.Millisecond, isEvicted), "%v has not been evicted", silent)
+		f.sleep(2 * time.Second)
+		f.requireDeferral(successor, false)
+	})
+	runDeferralTest(t, "without an eviction", func(f *guardFixture, _, successor *member) {
+		f.dropRequests(wire.MethodSummarize, func(sender, receiver *member) bool { return sender == successor && receiver == f.nearest[0] })
+		f.require(f.waitUntil(10*time.Minute, time.Second, func() bool { return successor.disk.keys[f.saved.Key] }),
+			"%v has not copied a cell of which one holder never answers", successor)
+	})
+}
+
+func TestProvisionalCopyStopsWithTheSilence(t *testing.T) {
+	t.Parallel()
+	runDeferralTest(t, "3 paused holders", func(f *guardFixture, _, successor *member) {
+		var resumes []func()
+		queryCount := 0
+		f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, sender, receiver *member) {
+			// The first query is the poll, and the second that of the first part.
+			if packet.Request == nil && sender == successor && receiver == f.nearest[3] {
+				queryCount++
+			}
+		})
+		for _, holder := range f.nearest[:3] {
+			resumes = append(resumes, f.pauseNode(holder))
+		}
+		f.require(f.waitUntil(f.networkFile.DepartureTimeout()*3/4, time.Millisecond, func() bool { return queryCount > 1 }), "%v has started no copy", successor)
+		for _, resume := range resumes {
+			resume()
+		}
+		f.sleep(2 * f.networkFile.LeaseDuration())
+		f.require(successor.isDeferring(f.saved.Key), "%v has ended its deferral, although every holder has answered after the first part", successor)
+	})
+}
