@@ -50,7 +50,7 @@ func (t *silenceTracker) removeEnded(now sched.Instant, isPresent func(placement
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.silences, func(position placement.Position, known silence) bool {
-		if now.Sub(known.latestAt) > t.departureTimeout {
+		if now.Sub(known.latestAt) > t.departureTimeout+summaryTimeout {
 			return true
 		}
 		isEvicted := !isPresent(position)

@@ -37,9 +37,12 @@ func TestSilentHolderIsReplaced(t *testing.T) {
 		f.requireDeferral(successor, false)
 	})
 	runDeferralTest(t, "without an eviction", func(f *guardFixture, _, successor *member) {
-		f.dropRequests(wire.MethodSummarize, func(sender, receiver *member) bool { return sender == successor && receiver == f.nearest[0] })
-		f.require(f.waitUntil(10*time.Minute, time.Second, func() bool { return successor.disk.keys[f.saved.Key] }),
-			"%v has not copied a cell of which one holder never answers", successor)
+		silent := f.nearest[0]
+		f.dropAllRequests(wire.MethodEvict)
+		f.pauseNode(silent)
+		f.sleep(f.networkFile.DepartureTimeout() + 2*f.networkFile.LeaseDuration() + 2*time.Second)
+		f.require(f.getKnownState(successor, silent) == identity.StateActive, "%v has been evicted", silent)
+		f.requireDeferral(successor, false)
 	})
 }
 
