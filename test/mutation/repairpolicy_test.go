@@ -22,6 +22,12 @@ func init() {
 		{"spare copies ignore a shortage of space", detectByTest("testing/sim", "TestSpareCopyIsReleased/short of space"), []edit{
 			{spares, "space.ComputeSpareLimit()", "space.AllowedBytes"},
 		}},
+		{"a paused newcomer ends a deferral", detectByTest("testing/sim", "TestNewcomerDefersTheShareOfAStalledNewcomer"), []edit{
+			{deferral, "answer == nil && isLost(position)", "answer == nil"},
+		}},
+		{"a spare copy of a farther successor is ignored", detectByTest("testing/sim", "TestSpareCopyOfAFartherSuccessorIsTheSixth"), []edit{
+			{deferral, " && !voting.IsCopyCheap(answer.Parts[0].Bytes, cellBytes)", ""},
+		}},
 		{"spare copies are pruned", detectByTest("testing/sim", "TestSpareCopyIsKept/next departure"), []edit{
 			{"protocol/prune/scheduler.go", ".Subtract(s.service.SelectSpareKeys(view))", ""},
 		}},

@@ -85,6 +85,8 @@ func TestNewcomerDefersTheShareOfAStalledNewcomer(t *testing.T) {
 		expected := status.Responsibility.Subtract(future)
 		f.require(status.State == identity.StateActive && len(expected) > 0 && slices.Equal(status.Deferred, expected),
 			"%v is %s and defers %v, expected active and %v", newcomer, status.State, status.Deferred, expected)
+		f.pauseBriefly(stalled)
+		f.require(newcomer.run.node.GetStatus().Synchronized, "a repair is due on %v after a pause of %v", newcomer, stalled)
 	})
 }
 

@@ -11,11 +11,11 @@ import (
 
 // pauseBriefly pauses m for longer than the time between two polls, but not until its eviction.
 func (f *guardFixture) pauseBriefly(m *member) {
-	resume := f.pauseNode(m)
+	incarnation, resume := m.getIncarnation(), f.pauseNode(m)
 	f.sleep(f.networkFile.DepartureTimeout() * 3 / 4)
 	resume()
 	f.sleep(settleDuration)
-	f.require(m.getIncarnation() == 0, "%v was evicted during its pause", m)
+	f.require(m.getIncarnation() == incarnation, "%v was evicted during its pause", m)
 }
 
 func TestPauseEndsNoDeferral(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 // runSpareTest runs script once the return of an evicted member has displaced its successor, which had copied the saved record.
@@ -80,4 +81,54 @@ func TestSpareCopyIsReleased(t *testing.T) {
 		f.removeFilters()
 		f.requireRelease(successor)
 	})
+}
+
+func TestSpareCopyOfAFartherSuccessorIsTheSixth(t *testing.T) {
+	t.Parallel()
+	runDeferralTest(t, "two evictions", func(f *guardFixture, evicted, nearer *member) {
+		f.networkFile.SpareBytes = defaultCapacityBytes
+		second, farther := f.nearest[0], f.nearest[groupSize]
+		f.evictMember(second)
+		f.sleep(f.networkFile.Scale(maxRepairDelay))
+		for _, returner := range []*member{evicted, second} {
+			f.startNode(returner)
+			f.setActive(returner, true)
+			f.require(f.waitUntil(time.Minute, 100*time.Millisecond, returner.isVoting), "%v does not vote after its return", returner)
+		}
+		f.wipeDisk(nearer)
+		f.restartAndSettle(nearer)
+		f.requireSpare(farther)
+		f.evictMember(evicted)
+		// The nearer successor polls while the other one still defers.
+		f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, sender, _ *member) {
+			if packet.Request == nil && sender == farther {
+				packet.Delay += 100 * time.Millisecond
+			}
+		})
+		f.evictMember(second)
+		f.requireDeferral(farther, false)
+		f.requireDeferral(nearer, true)
+	})
+}
+
+// Spare copies exist during the faults, and must all be pruned once the network no longer allows them.
+func TestFaultsAmongSpareCopies(t *testing.T) {
+	t.Parallel()
+	for seed := range min(getSeedCount()/2, 12) {
+		runPlan(t, "random", seed<<32+2, func(s *simulation, _ struct{}) {
+			s.startRound()
+			s.createNetwork()
+			s.checkConvergence()
+			s.runQuietRound(32)
+			s.networkFile.SpareBytes = defaultCapacityBytes
+			s.operator.Go(func() { // The fault round has begun when this task runs.
+				for current := s.round; !current.isHealed; {
+					s.sleep(100 * time.Millisecond)
+				}
+				s.networkFile.SpareBytes = 0
+			})
+			s.runFaultRound()
+			s.runQuietRound(1)
+		}, struct{}{})
+	}
 }
