@@ -14,6 +14,9 @@ func init() {
 		{"queued copies look like an outage", detectByTest("testing/sim", "TestSingleRequestBehindALongQueueIsBusy"), []edit{
 			{"protocol/replication/write.go", " || s.isQueuedOnPaths(view, current, deadline)", ""},
 		}},
+		{"bulk parts ignore their latency", detectByTest("testing/sim", "TestRepairUnderAnUploadLimitRepeatsFewTransfers"), []edit{
+			{"peer/bulk/downloader.go", "d.sizer.limitPartSize(d.GetPartSize())", "d.GetPartSize()"},
+		}},
 		{"a hung disk accepts every write", detectByTest("testing/sim", "TestWriteBehindAnotherGatewaysCopiesIsRefusedEarly"), []edit{
 			{"peer/flow/backlog.go", "if isHung || isLate ||", "if isHung && false || isLate ||"},
 		}},

@@ -87,6 +87,7 @@ type Downloader struct {
 	sourcesByKey       map[identity.PublicKey]*source
 	window             window
 	deliveries         deliveries
+	sizer              partSizer
 	partSize           int
 	isLinkFast         bool
 	adjustmentCount    int
@@ -137,7 +138,7 @@ func (d *Downloader) applyEvents(timeout time.Duration) (hasApplied bool) {
 }
 
 func (d *Downloader) advance(now sched.Instant) {
-	if d.partSize = d.GetPartSize(); now.Sub(d.polledAt) >= pollInterval {
+	if d.partSize = d.sizer.limitPartSize(d.GetPartSize()); now.Sub(d.polledAt) >= pollInterval {
 		d.polledAt = now
 		d.expireFetches(now)
 		d.expireParts(now)
@@ -164,6 +165,7 @@ func (d *Downloader) send(target *source, class transport.Class, request transpo
 				d.isLinkFast = reply.Elapsed < maxFastReplyTime
 			}
 			if now := d.Runtime.Now(); len(reply.Body) > 0 {
+				d.sizer.observeReply(len(reply.Body), reply.Elapsed)
 				d.deliveries.observe(now, reply.Elapsed)
 				target.deliveries.observe(now, reply.Elapsed)
 			}

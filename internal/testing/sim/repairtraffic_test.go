@@ -9,7 +9,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // fetchTraffic counts the bodies of the replies to wire.MethodFetch and wire.MethodFetchPart.
@@ -64,6 +63,7 @@ func repairUnderUploadLimit(t *testing.T, bytesPerSecond int) (symptom error) {
 			return len(f.selectMembers(func(m *member) bool { return m != evicted && len(m.disk.keys) == recordCount })) == groupSize
 		}), "the repair has not ended after 10 minutes")
 		f.require(traffic.sentBytes >= repairBytes, "sentBytes = %d, expected at least repairBytes = %d", traffic.sentBytes, repairBytes)
+		t.Logf("at %d bytes/s, %.2f bytes per byte, and %d expired replies", bytesPerSecond, float64(traffic.sentBytes)/float64(repairBytes), traffic.expiredCount)
 		if traffic.sentBytes > 2*repairBytes {
 			symptom = fmt.Errorf("a repair of %d bytes sent %d, and %d replies expired in the send queues", repairBytes, traffic.sentBytes, traffic.expiredCount)
 		}
@@ -74,14 +74,11 @@ func repairUnderUploadLimit(t *testing.T, bytesPerSecond int) (symptom error) {
 	return symptom
 }
 
-func TestKnownBugRepairUnderALowUploadLimitRepeatsTransfers(t *testing.T) {
+func TestRepairUnderAnUploadLimitRepeatsFewTransfers(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "repair-repeats-under-a-low-upload-limit", repairUnderUploadLimit(t, 150_000))
-}
-
-func TestRepairUnderAHighUploadLimitRepeatsFewTransfers(t *testing.T) {
-	t.Parallel()
-	if err := repairUnderUploadLimit(t, 5_000_000); err != nil {
-		t.Error(err)
+	for _, bytesPerSecond := range []int{150_000, 1_000_000, 5_000_000} {
+		if err := repairUnderUploadLimit(t, bytesPerSecond); err != nil {
+			t.Errorf("at %d bytes/s: %v", bytesPerSecond, err)
+		}
 	}
 }
