@@ -92,6 +92,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Large records on home links](decisions/large-records.md)
 - [Large records when every uplink is full](decisions/saturated-uplinks.md)
 - [One flow controller for reads and uploads](decisions/flow-control.md)
+- [Circuits for all neighbors of a relayed node](decisions/relay-circuits.md)
 - [Large reads among 80 machines](decisions/read-connections.md)
 - [Parallel connections for reads and uploads](decisions/parallel-connections.md)
 - [Requests during a join wave](decisions/hand-off-yield.md)

@@ -17,6 +17,12 @@ func init() {
 		{"bulk parts ignore their latency", detectByTest("testing/sim", "TestRepairUnderAnUploadLimitRepeatsFewTransfers"), []edit{
 			{"peer/bulk/downloader.go", "d.sizer.limitPartSize(d.GetPartSize())", "d.GetPartSize()"},
 		}},
+		{"a waiting stream holds its window", detectByTest("peer/p2p", "TestStreamIsChargedForItsWindowOnlyBetweenReads"), []edit{
+			{"peer/p2p/streamwindow.go", "s.setCharged(false)\n\tbyteCount", "byteCount"},
+		}},
+		{"stalled streams have no bound", detectByTest("peer/p2p", "TestStreamIsChargedForItsWindowOnlyBetweenReads"), []edit{
+			{"peer/p2p/streamwindow.go", "err == nil && !s.setCharged(true)", "err == nil && !s.setCharged(true) && false"},
+		}},
 		{"a hung disk accepts every write", detectByTest("testing/sim", "TestWriteBehindAnotherGatewaysCopiesIsRefusedEarly"), []edit{
 			{"peer/flow/backlog.go", "if isHung || isLate ||", "if isHung && false || isLate ||"},
 		}},

@@ -90,6 +90,8 @@ const (
 	operationEcho operation = "echo"
 	// operationEchoFromNewNodes is operationEcho with a new transport for each request.
 	operationEchoFromNewNodes operation = "echo-from-new-nodes"
+	// operationEchoFromNeighbors is command.echoFromNeighbors.
+	operationEchoFromNeighbors operation = "echo-from-neighbors"
 	// operationUpload sends Count requests of Size bytes in Class, four at a time, and meanwhile times small reads.
 	operationUpload operation = "upload"
 	// operationLoad has Count tasks send requests of Size bytes to random members for loadTime.
@@ -198,6 +200,8 @@ func (c command) execute(node *p2p.Transport, config nodeConfig) ([]time.Duratio
 	case operationLoad:
 		localKey := deriveKey(config.Index).Public()
 		return c.generateLoad(node, slices.DeleteFunc(config.listMembers(), func(member transport.Peer) bool { return member.PublicKey == localKey }), request.Body)
+	case operationEchoFromNeighbors:
+		return nil, c.echoFromNeighbors(config, request)
 	case operationEchoFromNewNodes:
 		return nil, runConcurrently(c.Count, func(index int) error {
 			newNode, err := p2p.New(p2p.Config{Key: deriveKey(1000 + index)})

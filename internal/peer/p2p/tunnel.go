@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	maxTunnelStreamCount = 128
+	// maxTunnelStreamCount lets one relay carry the circuits of all neighbors of a node on 32 rings.
+	maxTunnelStreamCount = 512
 	maxTunnelWindow      = 2 << 20
 	// These bound the initial receive windows of the yamux streams of members and of other keys, except each connection's first
 	// freeTunnelStreamCount. Enlarged windows never shrink, so they have their own bound, which costs only throughput.
@@ -137,6 +138,9 @@ func (s *streamSpan) ReserveMemory(size int, priority uint8) error {
 	if priority != network.ReservationPriorityAlways {
 		return s.reserve(int64(size))
 	}
+	if s.initial.counter == &s.connection.transport.resources.memberWindows {
+		size = idleStreamBytes // meteredStream charges the window.
+	}
 	if s.initial.counter != nil {
 		s.initial.charge(int64(size))
 	}
@@ -152,16 +156,20 @@ func (s *streamSpan) Done() {
 	}
 }
 
-// admitStream resets the new stream if its initial window exceeds the limit.
-func (c *connection) admitStream(stream network.MuxedStream) error {
+// admitStream resets the new stream if the windows exceed their limit.
+func (c *connection) admitStream(stream network.MuxedStream) (network.MuxedStream, error) {
 	if c.streamCount.Load() <= freeTunnelStreamCount {
-		return nil
+		return stream, nil
 	}
-	err := c.getWindowCounter().checkLimit()
-	if err != nil {
+	windows := c.getWindowCounter()
+	if err := windows.checkLimit(); err != nil {
 		_ = stream.Reset()
+		return nil, err
 	}
-	return err
+	if windows == &c.transport.resources.memberWindows {
+		return newMeteredStream(stream, windows), nil
+	}
+	return stream, nil
 }
 
 // muxedConn presents a connection to libp2p as a stream multiplexer.
@@ -186,12 +194,9 @@ func (m muxedConn) OpenStream(ctx context.Context) (network.MuxedStream, error) 
 	}
 	stream, err := libp2pyamux.NewMuxedConn(t.session).OpenStream(ctx)
 	if err == nil {
-		err = m.connection.admitStream(stream)
+		return m.connection.admitStream(stream)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return stream, nil
+	return nil, err
 }
 
 func (m muxedConn) AcceptStream() (network.MuxedStream, error) {
@@ -202,8 +207,11 @@ func (m muxedConn) AcceptStream() (network.MuxedStream, error) {
 	}
 	for {
 		stream, err := libp2pyamux.NewMuxedConn(m.connection.tunnel.session).AcceptStream()
-		if err != nil || m.connection.admitStream(stream) == nil {
-			return stream, err
+		if err != nil {
+			return nil, err
+		}
+		if admitted, err := m.connection.admitStream(stream); err == nil {
+			return admitted, nil
 		}
 	}
 }
