@@ -19,7 +19,7 @@ The window is what the queue delivers in a target delay plus 3 service times, an
 
 | Queue | Target | Initial window | Service time |
 | --- | --- | --- | --- |
-| A link, for uploads, first requests of reads, and large reads | 1 s | 2 MiB, 32 requests, 6 MiB | The reported time on the peer's disk. For a transfer whose parts show no queue, its whole duration. |
+| A link, for uploads, first requests of reads, and large reads | 0.2 s and 10 round trips, at most 1 s | 2 MiB, 32 requests, 6 MiB | The reported time on the peer's disk. For a transfer whose parts show no queue, its whole duration. |
 | The path to a member | 2 s | 512 KiB | The least latency since it was idle |
 | A member's disk, whose window is divided among its senders as credit | 4 s | 32 MiB for each sender | The same |
 
@@ -39,7 +39,7 @@ The window is what the queue delivers in a target delay plus 3 service times, an
 | The disks of a group, through 5 gateways | 0.30, no 429, and 1,864 got 503 | 1.00, at once |
 | The same with forwarded writes | 0.00, 25 s, and 868 got 503 | 1.02, 7 ms |
 
-Of a burst of 600 large reads on full uplinks, 564 now succeed, where the test requires 480.
+Of a burst of 600 large reads on full uplinks, about 535 now succeed, where the test requires 480.
 
 ## What each change gains, and what failed
 
@@ -54,6 +54,11 @@ Of a burst of 600 large reads on full uplinks, 564 now succeed, where the test r
 - **Whole copies after a slow second hop.** A relay reports a part's arrival. After 3 s, an upload that would miss its deadline sends whole copies if 7 fit at the first hop's rate. That also fired when all uplinks were full, at 7.8 copies per upload instead of 6.1, so it requires that the node has relayed nothing meanwhile.
 - **A slow connection behind a router queue** kept its parts, because it delivered one every 4.7 s. Progress now exempts a peer from hedges for only twice the hedge delay, and the queueing delay no longer applies once most relays are idle. Each alone left the test failing.
 - **A shared link on which only bodies queue** gave 503 to 48 of 120 reads. A request that times out while its members answer pings, and report no wait for their disks, now gets 429: 35 reads, and no 503. The old test allowed no 429 either, which no design meets: the reads need more than the link carries in their timeout.
+
+## Leases on a saturated link stay a known issue
+
+A peer gets a heartbeat connection once a heartbeat is late, or at once if it is distant and the lease is under 15 s. The remaining case is a near peer with such a lease, and the default lease lasts 5 minutes.
+Admission cannot prevent it, because other programs can fill the link. Dialing at once would cost every local test network a socket and a handshake for each pair of panel members.
 
 ## `TestLargeRead` failed in a fifth of its seeds
 

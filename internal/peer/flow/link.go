@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	linkTargetDelay = time.Second
+	// A link's target delay is minTargetDelay plus targetRoundTripCount round trips, and at most maxTargetDelay.
+	// Among near peers the limit is usually the CPU, of which a request in flight takes more than one that waits.
+	minTargetDelay, maxTargetDelay = 200 * time.Millisecond, time.Second
+	targetRoundTripCount           = 10
 	// scatterDelayMargin is the initialDelayMargin of scatters, which must overlap to keep all relays busy.
 	scatterDelayMargin = 4 * time.Second
 	// ToleratedCongestion covers a full queue in a usual router. Above it, the initial window shrinks in inverse proportion to the congestion.
@@ -73,7 +76,7 @@ type Link struct {
 func NewLink(runtime sched.Runtime, network Network, initialBytes int) *Link {
 	return &Link{
 		runtime: runtime, initialBytes: initialBytes, network: network,
-		window: window{targetDelay: linkTargetDelay},
+		window: window{targetDelay: maxTargetDelay},
 	}
 }
 
@@ -106,6 +109,9 @@ func (l *Link) enqueue(ticket *Ticket) (isWaiting bool) {
 	now := l.runtime.Now()
 	l.window.expireSamples(now)
 	ticket.arrivedAt = now
+	if l.window.inFlightBytes > 0 {
+		l.window.targetDelay = min(minTargetDelay+targetRoundTripCount*l.network.GetBaseRoundTrip(), maxTargetDelay)
+	}
 	if ticket.refusal = ticket.joinPaths(now); ticket.refusal != nil {
 		ticket.closeLocked(now)
 		return false

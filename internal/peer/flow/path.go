@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// pathTargetDelay exceeds linkTargetDelay, so that a queue which all paths share limits the link's window.
+	// pathTargetDelay exceeds maxTargetDelay, so that a queue which all paths share limits the link's window.
 	pathTargetDelay  = 2 * time.Second
 	initialPathBytes = 512 << 10
 	// The link's sample is from the second copy of a write, because one member may be on this node's side of the bottleneck.

@@ -142,7 +142,7 @@ func (w *window) hasQueue() bool { return w.latency > (w.targetDelay+growthFacto
 
 // isMeasured reports whether the sampled rate is the queue's limit, and not that of the demand or of a window that still grows.
 func (w *window) isMeasured(now sched.Instant) bool {
-	return w.waitingBytes > 0 && now.Sub(w.waitingSince) >= w.targetDelay/2 && w.progressAt > w.waitingSince && w.hasQueue()
+	return w.waitingBytes > 0 && now.Sub(w.waitingSince) >= max(w.targetDelay, maxTargetDelay)/2 && w.progressAt > w.waitingSince && w.hasQueue()
 }
 
 func (w *window) hasRecentMeasurement(now sched.Instant) bool {
@@ -153,7 +153,7 @@ func (w *window) hasRecentMeasurement(now sched.Instant) bool {
 func (w *window) hasRoom(now sched.Instant, initialBytes int, delayMargin time.Duration) bool {
 	allowedDelay := w.getAllowedDelay()
 	if w.hasRecentMeasurement(now) {
-		initialBytes = min(initialBytes, int(float64(w.provenRate)*(allowedDelay+delayMargin).Seconds()))
+		initialBytes = min(initialBytes, int(float64(w.provenRate)*(max(allowedDelay, maxTargetDelay)+delayMargin).Seconds()))
 	}
 	return w.inFlightBytes < max(initialBytes, 1) || w.inFlightBytes < w.countBytes(min(allowedDelay, growthFactor*w.latency))
 }
@@ -164,7 +164,7 @@ func (w *window) estimateDelay(now sched.Instant) time.Duration {
 	if !w.isMeasured(now) {
 		return w.latency
 	}
-	uncertainty := float64(growthFactor*w.getAllowedDelay()) / float64(now.Sub(w.waitingSince))
+	uncertainty := float64(growthFactor*max(w.getAllowedDelay(), maxTargetDelay)) / float64(now.Sub(w.waitingSince))
 	bytesPerLatency := max(float64(w.sampleBytes), min(float64(w.inFlightBytes), (1+uncertainty*uncertainty)*float64(w.sampleBytes)), 1)
 	return time.Duration(float64(w.latency) * float64(w.inFlightBytes+w.waitingBytes) / bytesPerLatency)
 }
