@@ -323,7 +323,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A hole punch at a forwarded port blocked all direct dials to that member](bugs/hole-punch-at-a-forwarded-port.md)
 - [Home nodes stayed on their relays after one failed hole punch](bugs/hole-punch-not-repeated.md)
 - [Punched holes counted as copies](bugs/holes-counted-as-copies.md)
-- [Homes keep relays that accept no new connections (open)](bugs/homes-keep-undialable-relays.md)
+- [Homes keep relays that accept no new connections](bugs/homes-keep-undialable-relays.md)
 - [Hung disks in one group refused uploads to all groups](bugs/hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](bugs/hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](bugs/incomplete-copy-tombstoned.md)

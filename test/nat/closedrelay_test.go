@@ -6,20 +6,16 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-func TestKnownBugHomeKeepsRelaysThatAcceptNoConnections(t *testing.T) {
-	const observationTime = 70 * time.Second // two renewals of a reservation
+func TestHomeReplacesRelaysThatAcceptNoConnections(t *testing.T) {
 	network := newTopology(t)
 	formatAddress := func(index int) string { return fmt.Sprintf("/ip4/%s/tcp/%d", getPublicIP(index), listenPort) }
 	startRelay := func(host namespace, index int) *process {
 		return network.startNode(host, nodeConfig{Index: index, NATTraversal: true, AdvertisedAddresses: []string{formatAddress(index)}})
 	}
 	relayHosts := []namespace{network.addPublicHost(1), network.addPublicHost(2)}
-	firstRelay := startRelay(relayHosts[0], 1)
+	startRelay(relayHosts[0], 1)
 	startRelay(relayHosts[1], 2)
 	host, _ := network.addHome(11, symmetricNAT)
 	home := network.startNode(host, nodeConfig{Index: 11, NATTraversal: true})
@@ -37,13 +33,5 @@ func TestKnownBugHomeKeepsRelaysThatAcceptNoConnections(t *testing.T) {
 	usesThirdRelay := func() bool {
 		return strings.Contains(strings.Join(readMember(network.memberDirectory, 11).Addresses, " "), formatAddress(3))
 	}
-	startTime := time.Now()
-	waitUntil(t, "the home uses relay 3, or observationTime has passed", func() bool { return usesThirdRelay() || time.Since(startTime) > observationTime })
-	var symptom error
-	if !usesThirdRelay() {
-		symptom = fmt.Errorf("after %v the home does not use relay 3, the only one that accepts connections", observationTime)
-	}
-	firstRelay.kill()
-	waitUntil(t, "the home uses relay 3 once relay 1 has stopped", usesThirdRelay)
-	knownbug.Expect(t, "both relays lose their port forwarding", symptom)
+	waitUntil(t, "the home uses relay 3, the only one that accepts connections", usesThirdRelay)
 }

@@ -164,7 +164,23 @@ func (n *natTraversal) shufflePublicConns() []network.Conn {
 }
 
 // drawTesters returns up to testerCount connected members that serve dial-backs.
-func (n *natTraversal) drawTesters() []peer.ID { return n.selectTesters(n.shufflePublicConns()) }
+func (n *natTraversal) drawTesters() []peer.ID {
+	conns := n.shufflePublicConns()
+	ipv4Conns := slices.DeleteFunc(slices.Clone(conns), func(conn network.Conn) bool {
+		key, _ := extractPublicKey(conn.RemotePeer())
+		return !usesIPv4(conn.RemoteMultiaddr()) && !slices.ContainsFunc(n.members.getPublicAddresses(key), usesIPv4)
+	})
+	return includeIPv4Tester(n.selectTesters(conns), n.selectTesters(ipv4Conns))
+}
+
+// includeIPv4Tester replaces the last of testers by one of ipv4Testers, which were drawn in the same order, unless it has one already.
+// If all testers abstained, the round would reject a working IPv4 address.
+func includeIPv4Tester(testers, ipv4Testers []peer.ID) []peer.ID {
+	if len(testers) > 0 && len(ipv4Testers) > 0 && !slices.Contains(testers, ipv4Testers[0]) {
+		testers[len(testers)-1] = ipv4Testers[0]
+	}
+	return testers
+}
 
 // selectTesters returns the first testerCount members among the peers of conns that serve dial-backs.
 func (n *natTraversal) selectTesters(conns []network.Conn) (testers []peer.ID) {

@@ -1,15 +1,13 @@
 package p2p
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // These tests dial nothing. libp2p counts 192.0.0.64/26, which is reserved, as public.
@@ -81,16 +79,20 @@ func TestEvaluateRound(t *testing.T) {
 }
 
 // See journal/bugs/testers-without-ipv4-outvote-an-address.md.
-func TestKnownBugRoundOfAbstentionsRejectsAnAddress(t *testing.T) {
+func TestRoundHasATesterWithIPv4(t *testing.T) {
 	candidates := []multiaddr.Multiaddr{oldAddress}
 	if confirmed, _ := evaluateRound(candidates, []dialBackVotes{{successCount: 1, noRouteCount: 2}}); len(confirmed) == 0 {
 		t.Fatal("2 abstentions outvoted a successful dial-back")
 	}
-	var symptom error
-	if confirmed, isConclusive := evaluateRound(candidates, []dialBackVotes{{noRouteCount: 3}}); isConclusive && len(confirmed) == 0 {
-		symptom = errors.New("a round rejected an address that no tester could dial")
+	for name, test := range map[string]struct{ ipv4Testers, expected []peer.ID }{
+		"none drawn":     {[]peer.ID{"d", "e"}, []peer.ID{"a", "b", "d"}},
+		"one drawn":      {[]peer.ID{"b", "e"}, []peer.ID{"a", "b", "c"}},
+		"none connected": {nil, []peer.ID{"a", "b", "c"}},
+	} {
+		if actual := includeIPv4Tester([]peer.ID{"a", "b", "c"}, test.ipv4Testers); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the testers are %q, expected %q", name, actual, test.expected)
+		}
 	}
-	knownbug.Expect(t, "testers-without-ipv4-outvote-an-address", symptom)
 }
 
 func TestDialBackTargetsAreLimited(t *testing.T) {

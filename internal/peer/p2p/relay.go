@@ -44,14 +44,20 @@ func countRelays(addresses []multiaddr.Multiaddr) int {
 // relayFilter implements relay.ACLFilter.
 type relayFilter struct{ transport *Transport }
 
-// AllowReserve lets only members use this node as their relay, while it has a slot.
+// AllowReserve lets only members use this node as their relay, while it has a slot. Once its own dial-backs have failed,
+// it refuses those that have another relay, so that they look for a better one. The dial-backs may be wrong, so it keeps the others.
 func (f relayFilter) AllowReserve(id peer.ID, _ multiaddr.Multiaddr) bool {
 	key, err := extractPublicKey(id)
 	if err != nil || !f.transport.nat.members.isMember(key) {
 		return false
 	}
+	r := f.transport.findRemote(key)
+	hasNoOtherRelay := r != nil && r.hasNoOtherRelay.Swap(false)
+	if state := f.transport.nat.getState(); state.isPrivate() && !hasNoOtherRelay {
+		return false
+	}
 	isGranted, freed := f.transport.nat.slots.claimSlot(key, readClock(), f.transport.IsConnected)
-	if r := f.transport.findRemote(key); r != nil && r.hasNoOtherRelay.Swap(false) && !isGranted {
+	if hasNoOtherRelay && !isGranted {
 		isGranted, freed = f.transport.nat.slots.transferSlot(key, readClock(), f.transport.nat.members.hasSeveralRelays)
 	}
 	for _, holder := range freed {
