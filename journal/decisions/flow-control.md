@@ -41,6 +41,20 @@ The window is what the queue delivers in a target delay plus 3 service times, an
 
 Of a burst of 600 large reads on full uplinks, about 535 now succeed, where the test requires 480.
 
+On processes the limit is the CPU: `fenwick bench upload --nodes 8 --size 4KiB --interface http --overload`, on 3 cores of a busy machine, which the generator shares.
+The figures are the throughput at twice the load as a share of the peak, for each run. Only rows of one series alternated.
+
+| Series | Build | Share |
+| --- | --- | --- |
+| 1 | Target delay of 1 s; 150 ms | 0.70, 0.54; 1.07, 1.20, of a lower peak |
+| 2 | The earlier controllers; 0.2 s and 10 round trips | 0.72, 0.62, 0.93; 0.69, 0.69, 0.97 |
+| 3 | That again; **with the round trip from before the overload**; a fixed 0.2 s | 0.75, 0.93, 0.79; **0.96, 0.87, 0.90**; 0.94, 1.06, 0.85 |
+
+A request in flight polls and sets timers, while a waiting one sleeps, so a short target helps. But the overload itself raised the round trip, and with it the target.
+**So 90% is met only on average.** The last run with a fixed target also had 1,303 late refusals and 48 other failures, whose cause I did not find; the chosen build had none.
+The generator holds at most 8,192 requests, which is 2 s of queue, so most of the excess waits in it and is never refused.
+Admission takes 2.9 to 3.6% of a node's CPU time at the peak, against 2.6% before. The whole upload took 0.50 to 0.51 ms, against 0.50 to 0.53.
+
 ## What each change gains, and what failed
 
 - **Overtaking by send time.** A burst has one send time in the simulator, so its first reply overtook all of it, and the rate came out at 43%. Messages are numbered.

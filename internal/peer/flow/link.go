@@ -109,7 +109,7 @@ func (l *Link) enqueue(ticket *Ticket) (isWaiting bool) {
 	now := l.runtime.Now()
 	l.window.expireSamples(now)
 	ticket.arrivedAt = now
-	if l.window.inFlightBytes > 0 {
+	if l.window.inFlightBytes > 0 && !l.window.hadWaiters(now) { // An overload inflates the round trip.
 		l.window.targetDelay = min(minTargetDelay+targetRoundTripCount*l.network.GetBaseRoundTrip(), maxTargetDelay)
 	}
 	if ticket.refusal = ticket.joinPaths(now); ticket.refusal != nil {

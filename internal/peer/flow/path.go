@@ -227,48 +227,54 @@ func (t *Ticket) updateMember(now sched.Instant, m *memberShare, change func()) 
 	}
 }
 
-// updatePosition is updateMember for the member at position, if the write's group has it.
-func (t *Ticket) updatePosition(position placement.Position, change func(now sched.Instant, m *memberShare)) {
-	if index := slices.Index(t.group, position); index >= 0 {
-		t.update(func(now sched.Instant) {
-			t.updateMember(now, &t.members[index], func() { change(now, &t.members[index]) })
-		})
-	}
-}
-
 // AddRequest precedes each request of a write to the member at position. AddReply must follow.
 func (t *Ticket) AddRequest(position placement.Position) {
-	t.updatePosition(position, func(_ sched.Instant, m *memberShare) {
-		m.requestCount++
-		m.path.referenceCount++
-		m.isStoring = m.isStoring || m.isLocal
-	})
+	index := slices.Index(t.group, position)
+	if index < 0 {
+		return
+	}
+	t.link.mutex.Lock()
+	defer t.link.mutex.Unlock()
+	m := &t.members[index]
+	m.requestCount++
+	m.path.referenceCount++
+	if m.isLocal {
+		t.updateMember(t.link.runtime.Now(), m, func() { m.isStoring = true })
+	}
 }
 
 // AddReply takes an interim or final reply to such a request. It may follow Close.
 func (t *Ticket) AddReply(reply rpc.Reply) {
-	position, creditBytes := reply.Peer.Position(), wire.DecodeCredit(reply.Message)
-	t.updatePosition(position, func(now sched.Instant, m *memberShare) {
-		if !m.hasArrived && (reply.IsInterim || reply.Err == nil) {
-			t.observeCopy(now, m)
-		}
-		if reply.IsInterim {
-			m.isStoring = m.requestCount > 0
-			return
-		}
-		p := m.path
-		if reply.GetStatus() == wire.StatusOK {
-			// The credit grows gradually, because one quick receipt does not show that the disk has recovered.
-			grownBytes := min(p.creditBytes+getChargedBytes(t.recordBytes), initialCreditBytes)
-			m.hasReceipt, p.creditBytes = true, min(cmp.Or(creditBytes, grownBytes), grownBytes)
-			p.owedSince, p.receiptAt, p.receiptLatency = now, now, now.Sub(t.sent.sentAt)
-		} else if reply.GetStatus() == wire.StatusNoCredit && now >= p.refusedUntil {
-			t.link.holdRefusal(now, position)
-		}
-		m.requestCount--
-		m.hasArrived, m.isStoring = true, m.isStoring && m.requestCount > 0
-		t.link.releasePath(position)
+	index := slices.Index(t.group, reply.Peer.Position())
+	if index < 0 {
+		return
+	}
+	m, creditBytes := &t.members[index], wire.DecodeCredit(reply.Message)
+	t.update(func(now sched.Instant) {
+		t.updateMember(now, m, func() { t.applyReply(now, m, &reply, creditBytes) })
 	})
+}
+
+func (t *Ticket) applyReply(now sched.Instant, m *memberShare, reply *rpc.Reply, creditBytes int) {
+	if !m.hasArrived && (reply.IsInterim || reply.Err == nil) {
+		t.observeCopy(now, m)
+	}
+	if reply.IsInterim {
+		m.isStoring = m.requestCount > 0
+		return
+	}
+	p, position := m.path, reply.Peer.Position()
+	if reply.GetStatus() == wire.StatusOK {
+		// The credit grows gradually, because one quick receipt does not show that the disk has recovered.
+		grownBytes := min(p.creditBytes+getChargedBytes(t.recordBytes), initialCreditBytes)
+		m.hasReceipt, p.creditBytes = true, min(cmp.Or(creditBytes, grownBytes), grownBytes)
+		p.owedSince, p.receiptAt, p.receiptLatency = now, now, now.Sub(t.sent.sentAt)
+	} else if reply.GetStatus() == wire.StatusNoCredit && now >= p.refusedUntil {
+		t.link.holdRefusal(now, position)
+	}
+	m.requestCount--
+	m.hasArrived, m.isStoring = true, m.isStoring && m.requestCount > 0
+	t.link.releasePath(position)
 }
 
 // observeCopy takes the arrival of a whole copy.
