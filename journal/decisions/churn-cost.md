@@ -34,7 +34,7 @@ Without a journal, ext4 writes the inode at every `fdatasync`, even over allocat
 | Device busy, % | 82 | 87 | 91 | 87 | 71 | 64 | 68 |
 | Threads that wait for the disk | 0 | 5 | 1 | 3,066 | 2,102 | 1,686 | 1,891 |
 
-The device does less, and is idle for longer, once thousands wait for it. That fits a convoy in the block layer's write throttle, which gives a slot to a waiting thread before that thread has a core.
+The device does less, and is idle for longer, once thousands wait for it. That fits a convoy in the block layer's write throttle, which gives a slot to a waiting thread before that thread has a core. In a later run, 428 of the 562 waits in the 4 most frequent kernel functions were in `rq_qos_wait`.
 The throttle was not switched off as a control, because that changes the machine. Over half of the syncs are those of uploads, so the remedy is mostly less CPU time.
 
 ## Changes
@@ -49,11 +49,12 @@ The profile is flat: the transport, the Go scheduler and its monitor thread take
 | A view compares only the cells of the members that changed | Comparisons of groups were 1.9% of the profile. Not measured alone. |
 | Follow-up probes have a bucket of their own, and neighbours that are down a backoff | 5.6 probes per node and second at `--churn 0.1` before. Not measured alone. A loss of 20% still shows in 4 to 9 rounds. |
 | The periodic check's cycle follows the ring | At most 4 peers per ring, by a test. 2.2 calls per node and second remain among 1,000. |
-| A difference is reported only to the members that differ | 49 calls become about 16, by calculation |
+| A difference is reported only to the members that differ | Comparisons of complete cells with the whole group took 0.71 to 1.11 calls per node and second, and now 0.12 |
 | A completion flushes the catalog only for records of its own cell | Those flushes were 123 of 1,868 syncs. Not measured alone. |
 | A lazy save of the member table yields to any other save | Those were 83 of 1,868. Not measured alone. |
 | Background requests wait for twice the write latency before a ping | Those pings rose from 0.37 to 0.91 per node and second in the convoy |
 | A hedge follows the mean plus 2 deviations, not 4 | 40% of the reads had a hedge delay over 20 ms, and 0.4% needed two hedges and over 90 ms |
+| Any reply lowers a round trip that has had no sample for 10 s, and a handshake counts as 30 ms, not 10 | **20% of the reads dialed a holder although another was connected**, because its estimate was from the overload of the start; now 2.4%. On 300 nodes with 8 rings and 77 further connections: 1.72 to 1.28 handshakes per node and second, and 3.86 to 3.54 cores. |
 | The scrub of a store under 72 MiB has smaller batches | It read 4 MiB per node every 40 s, 2.3 times its stated rate, by calculation |
 
 [plain-runtime.md](plain-runtime.md) had removed the raw calls, because they gain nothing at peak load, where no process sleeps. The two faults that it names came from raw reads of files, which stay out.

@@ -68,8 +68,9 @@ type peerHealth struct {
 	downAt sched.Instant
 	// stallEndedAt is when the peer last replied after a stall.
 	stallEndedAt sched.Instant
-	// roundTrip is smoothed over control and read requests.
+	// roundTrip is smoothed over control and read requests, of which the latest ended at sampledAt.
 	roundTrip time.Duration
+	sampledAt sched.Instant
 	// baseRoundTrip is the shortest time to any reply since baseRoundTripSince.
 	baseRoundTrip      time.Duration
 	baseRoundTripSince sched.Instant
@@ -249,9 +250,14 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	elapsed, isTransfer := now.Sub(sentAt), bodySize >= minTransferBytes
 	// The requests that a stall has held up are answered together. Only its one ping is a sample, or the next stall would be noticed late.
 	isDelayed := health.unansweredSince != 0 || sentAt < health.stallEndedAt
+	// A peer that was slow during an overload gets no reads, and so no further samples. Any reply bounds its round trip.
+	if now.Sub(health.sampledAt) > baseRoundTripInterval {
+		health.roundTrip = min(health.roundTrip, elapsed)
+	}
 	switch {
 	case method == wire.MethodPing || class <= transport.ClassRead && !isDelayed && !isTransfer:
 		c.sampleRoundTrip(health, elapsed)
+		health.sampledAt = now
 	case method == wire.MethodWrite:
 		c.writeLatency += (min(elapsed, 4*c.writeLatency+probeDelay) - c.writeLatency) / 8
 	}

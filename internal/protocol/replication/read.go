@@ -82,7 +82,7 @@ func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Me
 		if s.Client.IsConnected(member) {
 			connectedCount++
 		} else {
-			score = 4*score + 10*time.Millisecond
+			score = dialRoundTripCount*score + minDialHedgeDelay
 		}
 		scored = append(scored, scoredMember{member, score})
 	}
