@@ -43,7 +43,7 @@ func (t *Transport) newTCPTransport(kinds ...connectionKind) (*tcp.TcpTransport,
 		protocols = append(protocols, id)
 		muxers = append(muxers, upgrader.StreamMuxer{ID: id, Muxer: multiplexer{transport: t, kind: kind}})
 	}
-	security, err := newSecurity(convertPrivateKey(t.config.Key), derivePeerID(t.publicKey), protocols...)
+	security, err := newSecurity(t.config.Key, protocols...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,7 +51,7 @@ func (t *Transport) newTCPTransport(kinds ...connectionKind) (*tcp.TcpTransport,
 	if err != nil {
 		return nil, nil, err
 	}
-	connectionUpgrader = evictingUpgrader{connectionUpgrader}
+	connectionUpgrader = negotiatedUpgrader{evictingUpgrader{connectionUpgrader}}
 	tcpTransport, err := tcp.NewTCPTransport(connectionUpgrader, &t.resources, nil, tcp.DisableReuseport())
 	return tcpTransport, connectionUpgrader, err
 }
