@@ -38,6 +38,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchmarkCommand("churn", "Run 1,000 nodes idle, and then under departures, joins and pauses", addBenchChurnFlags),
 		newBenchmarkCommand("members", "Measure one node with the member table of a large, old network", addBenchMembersFlags),
 		newBenchmarkCommand("events", "Measure the CPU time, calls and handshakes of one join, eviction and return", addBenchEventsFlags),
+		newBenchmarkCommand("costs", "Measure the CPU time, calls and handshakes of one upload, read and 404", addBenchCostsFlags),
 		newBenchmarkCommand("peak", "Sustain 15,000 uploads per second under churn, locally or through --gateway", addBenchPeakFlags),
 		newBenchmarkCommand("return", "Time a node's return until its last surplus byte is freed, on hard disks and home links", addBenchReturnFlags),
 		newBenchmarkCommand("home", "Time joins until their last surplus byte is freed, on hard disks and home links", addBenchHomeFlags),
@@ -229,7 +230,7 @@ func addFaultFlags(flags *pflag.FlagSet, churn *bench.Churn, defaults bench.Chur
 	flags.IntVar(&churn.NodeCount, "nodes", 1000, "nodes")
 	flags.IntVar(&churn.RecordCount, "records", 1_000_000, "records of mixed sizes to upload first")
 	addRateFlags(flags, &churn.Rates, defaults.Rates)
-	flags.DurationVar(&churn.Hour, "hour", 2*time.Minute, "the network's time scale")
+	flags.DurationVar(&churn.Hour, "hour", cmp.Or(defaults.Hour, 2*time.Minute), "the network's time scale")
 	flags.DurationVar(&churn.Duration, "duration", defaults.Duration, "real time under load and faults")
 	flags.Float64Var(&churn.ChurnFraction, "churn", 0.05, "fraction of the nodes that departs in each scaled hour")
 	flags.Float64Var(&churn.PausedFraction, "paused", 0.05, "fraction of the nodes that is paused at any time")
@@ -251,6 +252,20 @@ func addBenchEventsFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	return func() bench.Benchmark { return events }
 }
 
+const coldUsage = "start the nodes with one ring and so few connections that 9 of 10 requests find none into their group; needs 200 nodes or more for that share"
+
+func addBenchCostsFlags(flags *pflag.FlagSet) benchmarkBuilder {
+	var costs bench.Costs
+	flags.IntVar(&costs.NodeCount, "nodes", 300, "nodes")
+	flags.Float64Var(&costs.Rate, "rate", 0, "small uploads or reads per second; large uploads and 404s get a tenth (default: 15 per node)")
+	flags.DurationVar(&costs.Duration, "duration", 20*time.Second, "length of each measurement")
+	flags.BoolVar(&costs.IsCold, "cold", false, coldUsage)
+	return func() bench.Benchmark {
+		costs.Rate = cmp.Or(costs.Rate, 15*float64(costs.NodeCount))
+		return costs
+	}
+}
+
 func addDeploymentFlags(flags *pflag.FlagSet, deployment *bench.Deployment) {
 	flags.StringSliceVar(&deployment.Gateways, "gateway", nil, "`URLs` of the entry nodes, which must run throughout")
 	flags.StringVar(&deployment.NetworkPath, "network", "", "network `file`; enables the final checks of placement and prune logs")
@@ -259,13 +274,18 @@ func addDeploymentFlags(flags *pflag.FlagSet, deployment *bench.Deployment) {
 func addBenchPeakFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var churn bench.Churn
 	var deployment bench.Deployment
-	addFaultFlags(flags, &churn, bench.Churn{Rates: bench.Rates{Reads: standardRates.Reads, Uploads: 15_000}, Duration: 2 * time.Minute})
+	addFaultFlags(flags, &churn, bench.Churn{Rates: bench.Rates{Reads: standardRates.Reads, Uploads: 15_000}, Hour: 10 * time.Minute, Duration: 2 * time.Minute})
+	flags.BoolVar(&churn.IsCold, "cold", false, coldUsage)
 	addDeploymentFlags(flags, &deployment)
+	startSeconds := flags.Int64("start-at", 0, "with --gateway, the Unix `time` in seconds at which the load starts (default: after the preload)")
 	return func() bench.Benchmark {
 		if len(deployment.Gateways) == 0 {
 			return churn
 		}
-		return bench.Load{Deployment: deployment, RecordCount: churn.RecordCount, Rates: churn.Rates, Duration: churn.Duration, MaxReadMilliseconds: bench.MaxChurnReadMilliseconds}
+		return bench.Load{
+			Deployment: deployment, RecordCount: churn.RecordCount, Rates: churn.Rates, Duration: churn.Duration,
+			StartTime: time.Unix(*startSeconds, 0), MaxReadMilliseconds: bench.MaxChurnReadMilliseconds,
+		}
 	}
 }
 

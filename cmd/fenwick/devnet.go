@@ -71,6 +71,7 @@ func (f *devnetFlags) newCommand(usage, summary string, action clusterAction) *c
 func addNodeOptionFlags(command *cobra.Command, options *devnet.NodeOptions) {
 	command.Flags().Var((*datadir.Size)(&options.CapacityBytes), "capacity", "disk quota of each node")
 	command.Flags().StringVar(&options.Binary, "binary", "", "fenwick executable of the nodes (default: this one)")
+	command.Flags().IntVar(&options.MaxConnections, "max-connections", 0, "`count` for the nodes' peers.max_connections (default: a node's own)")
 	command.Flags().StringArrayVar(&options.Environment, "env", nil, "NAME=VALUE to add to the nodes' environment (repeatable)")
 	command.Flags().Func("tuning", "`line` of TOML for the nodes' [tuning] table (repeatable)", func(line string) error {
 		options.Tuning += line + "\n"

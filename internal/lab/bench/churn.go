@@ -46,6 +46,8 @@ type Churn struct {
 	RepairDelayBytes datadir.Size
 	// IdleDuration, unless zero, is the length of the two idle measurements: before and after the records are uploaded.
 	IdleDuration time.Duration
+	// IsCold leaves the nodes so few connections that most requests find none into their group.
+	IsCold bool
 	// CheckCommand, unless empty, is the command line of a history checker that follows the faults.
 	CheckCommand string
 	// Machines, unless nil, has the node size and the limits of emulated machines with full-size records. RecordCount and Rates may then be zero.
@@ -79,7 +81,7 @@ func (b Churn) run(ctx context.Context, s *session) error {
 	if b.IsEmulated() {
 		return b.runEmulated(ctx, s)
 	}
-	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour, repairDelayBytes: int64(b.RepairDelayBytes)}, func(c *cluster) error {
+	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: b.Hour, repairDelayBytes: int64(b.RepairDelayBytes), isCold: b.IsCold}, func(c *cluster) error {
 		if err := c.reportStart(ctx); err != nil {
 			return err
 		}
@@ -112,7 +114,7 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 	s := c.session
 	var lastFaultAt time.Time
 	var missingReads *load.Measurement
-	reads, _, err := s.runTraffic(ctx, "", foreground, func() error {
+	reads, uploads, err := s.runTraffic(ctx, "", foreground, func() error {
 		_, err := c.measureUsage(ctx, "", func() (err error) {
 			missingReads, err = s.readMissingKeys(ctx, "", b.getMissingReadRate(), func() error { return b.runFaults(ctx, c, full) })
 			lastFaultAt = time.Now()
@@ -120,6 +122,8 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 		})
 		return err
 	})
+	s.report.addSlowestRequests("read", reads)
+	s.report.addSlowestRequests("upload", uploads)
 	s.report.promote("read_p99_ms", "upload_per_second", "upload_p99_ms", "node_cores_used")
 	maxReadMilliseconds := float64(MaxChurnReadMilliseconds)
 	if b.IsEmulated() {

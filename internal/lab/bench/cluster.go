@@ -29,6 +29,8 @@ type clusterOptions struct {
 	repairDelayBytes int64
 	// holdFile, unless empty, becomes the nodes' prune.hold_file.
 	holdFile string
+	// isCold gives the nodes one ring and the limit of computeColdConnectionLimit.
+	isCold bool
 }
 
 // processControl is what a cluster uses of a devnet.Cluster.
@@ -78,10 +80,15 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 	s.printProgress("starting %d nodes in %s", options.nodeCount, directory)
 	startContext, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
-	processes, err := devnet.Up(startContext, devnet.Options{
+	devnetOptions := devnet.Options{
 		Directory: directory, NodeCount: options.nodeCount, Hour: options.hour, RingCount: s.options.RingCount, RepairDelayBytes: options.repairDelayBytes,
 		NodeOptions: devnet.NodeOptions{CapacityBytes: computeCapacityBytes(options.nodeCount), Binary: s.options.Executable, Tuning: tuning},
-	})
+	}
+	if options.isCold {
+		devnetOptions.RingCount, devnetOptions.MaxConnections = 1, computeColdConnectionLimit(options.nodeCount)
+		s.report.Add("max_connections", float64(devnetOptions.MaxConnections))
+	}
+	processes, err := devnet.Up(startContext, devnetOptions)
 	if err != nil {
 		return err
 	}

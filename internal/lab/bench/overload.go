@@ -13,7 +13,7 @@ import (
 // overloadFactor times the peak rate is offered in the overload scenario.
 const overloadFactor = 2
 
-// overloadCounts has the requests that have ended in the second half of an overload, when its queues are full.
+// overloadCounts counts requests by their outcome. A refusal is a 429, and is late after one second.
 type overloadCounts struct {
 	mutex                                        sync.Mutex // protects the fields below
 	successCount, refusalCount, lateRefusalCount int
@@ -36,7 +36,7 @@ func (c *overloadCounts) addResult(latency time.Duration, err error) {
 	}
 }
 
-// measureOverload offers uploads at overloadFactor times peakRate for twice duration.
+// measureOverload offers uploads at overloadFactor times peakRate for twice duration. It counts the requests that end in the second half, when the queues are full.
 func (s *session) measureOverload(ctx context.Context, prefix string, upload load.Operation, peakRate float64, duration time.Duration) {
 	s.printProgress("overload at %.0f uploads/s", overloadFactor*peakRate)
 	ctx, cancel := context.WithTimeout(ctx, 2*duration)

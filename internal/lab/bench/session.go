@@ -142,6 +142,8 @@ type traffic struct {
 	selectKey load.Selector
 	// readSizes, unless nil, has the size of each record that selectKey chooses.
 	readSizes map[record.Key]int
+	// observeUpload, unless nil, receives the outcome of each upload that is sent.
+	observeUpload func(latency time.Duration, err error)
 }
 
 // newMixedTraffic returns uploads of mixed sizes, and skewed reads of the records acknowledged so far.
@@ -167,7 +169,15 @@ func (s *session) applyTraffic(ctx context.Context, foreground traffic, phase fu
 		})
 	})
 	loops.Go(func() {
-		uploads = load.RunOpenLoop(ctx, foreground.rates.Uploads, s.workload.NewUpload(s.driver, foreground.sizes))
+		upload := s.workload.NewUpload(s.driver, foreground.sizes)
+		uploads = load.RunOpenLoop(ctx, foreground.rates.Uploads, func() error {
+			startedAt := time.Now()
+			err := upload()
+			if foreground.observeUpload != nil {
+				foreground.observeUpload(time.Since(startedAt), err)
+			}
+			return err
+		})
 	})
 	err = phase()
 	cancel()

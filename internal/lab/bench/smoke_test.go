@@ -71,6 +71,8 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"members", Members{MemberCount: 500, DepartureCount: 500, DayCount: 365, ReturnFraction: 0.5, ChurnFraction: 20, Duration: time.Second}, []string{"first_table_seconds", "start_seconds", "download_mb"}},
 		{"events", Events{NodeCount: 8, RecordCount: 100, RoundCount: 1, Hour: 12 * time.Second, IdleDuration: 200 * time.Millisecond},
 			[]string{"start_handshakes", "start_cpu_seconds", "join_gossip_calls", "eviction_evict_calls", "final_pss_mib"}},
+		{"costs", Costs{NodeCount: 16, Rate: 50, Duration: 400 * time.Millisecond, IsCold: true},
+			[]string{"max_connections", "upload_calls", "large_upload_calls", "missing_read_calls"}},
 		{"churn", Churn{
 			NodeCount: 12, RecordCount: 500, Rates: wave.Rates, Hour: 10 * time.Second, Duration: 3 * time.Second,
 			ChurnFraction: 0.4, PausedFraction: 0.1, ReturningFraction: 0.5, FullFraction: 0.1, IdleDuration: 100 * time.Millisecond,

@@ -82,6 +82,8 @@ type NodeOptions struct {
 	Binary string `json:"binary,omitempty"`
 	// Tuning is the TOML content of the configuration's [tuning] table.
 	Tuning string `json:"tuning,omitempty"`
+	// MaxConnections, unless zero, is the configuration's peers.max_connections.
+	MaxConnections int `json:"max_connections,omitempty"`
 	// Environment has NAME=VALUE entries to add to the inherited environment.
 	Environment []string `json:"environment,omitempty"`
 }

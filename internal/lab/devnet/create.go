@@ -150,7 +150,7 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 func (o NodeOptions) resolve(defaults NodeOptions) (resolved NodeOptions, err error) {
 	resolved = NodeOptions{
 		CapacityBytes: cmp.Or(o.CapacityBytes, defaults.CapacityBytes), Binary: defaults.Binary, Tuning: cmp.Or(o.Tuning, defaults.Tuning),
-		Environment: slices.Concat(defaults.Environment, o.Environment),
+		Environment: slices.Concat(defaults.Environment, o.Environment), MaxConnections: cmp.Or(o.MaxConnections, defaults.MaxConnections),
 	}
 	if capacity := datadir.Size(resolved.CapacityBytes); capacity < datadir.MinCapacity {
 		return resolved, fmt.Errorf("capacity is %v, expected at least %v", capacity, datadir.MinCapacity)

@@ -103,9 +103,10 @@ func (m *manifest) buildConfig(node *entry) datadir.Config {
 	return datadir.Config{
 		Capacity: datadir.Size(node.CapacityBytes),
 		Peers: datadir.PeersConfig{
-			Listen:    []string{formatMultiaddress(m.getListenHost(), node.PeerPort)},
-			Advertise: []string{formatMultiaddress(node.Host, node.PeerPort)},
-			Bootstrap: node.Bootstrap,
+			Listen:         []string{formatMultiaddress(m.getListenHost(), node.PeerPort)},
+			Advertise:      []string{formatMultiaddress(node.Host, node.PeerPort)},
+			Bootstrap:      node.Bootstrap,
+			MaxConnections: node.MaxConnections,
 		},
 		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token},
 		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile},

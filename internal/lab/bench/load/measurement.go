@@ -73,13 +73,20 @@ func (m *Measurement) SplitBySize(size int32) (small, large *Measurement) {
 	return m.selectSamples(func(request sample) bool { return request.size <= size }), m.selectSamples(func(request sample) bool { return request.size > size })
 }
 
+// SplitByOutcome returns the requests that have succeeded, and the others.
+func (m *Measurement) SplitByOutcome() (successes, failures *Measurement) {
+	return m.selectSamples(func(request sample) bool { return !request.hasFailed() }), m.selectSamples(sample.hasFailed)
+}
+
+func (s sample) hasFailed() bool { return math.IsInf(float64(s.latency), 1) }
+
 func (m *Measurement) selectSamples(isSelected func(sample) bool) *Measurement {
 	part := &Measurement{Elapsed: m.Elapsed, FirstError: m.FirstError}
 	for _, request := range m.samples {
 		if !isSelected(request) {
 			continue
 		}
-		if part.samples = append(part.samples, request); math.IsInf(float64(request.latency), 1) {
+		if part.samples = append(part.samples, request); request.hasFailed() {
 			part.ErrorCount++
 		}
 	}
@@ -104,13 +111,23 @@ func (m *Measurement) ComputeStartDelay(quantile float64) float64 {
 	return computeQuantile(m.samples, quantile, func(request sample) float32 { return request.startDelay })
 }
 
+// ComputeScheduledTime returns the given quantile of the times at which the requests were due, in milliseconds from the start of the loop.
+func (m *Measurement) ComputeScheduledTime(quantile float64) float64 {
+	return computeQuantile(m.samples, quantile, func(request sample) float32 { return request.scheduledAt })
+}
+
+// FindSlowestTime returns the time at which the slowest request was due, in milliseconds from the start of the loop. There must be a request.
+func (m *Measurement) FindSlowestTime() float64 {
+	return float64(slices.MaxFunc(m.samples, func(a, b sample) int { return cmp.Compare(a.latency, b.latency) }).scheduledAt)
+}
+
 // ComputeWorstLatency splits the schedule into equal intervals, each at least window long unless the
 // whole schedule is shorter, and returns the highest value that the quantile has in any of them, or NaN for no samples.
 func (m *Measurement) ComputeWorstLatency(quantile float64, window time.Duration) (worst float64) {
 	if len(m.samples) == 0 {
 		return math.NaN()
 	}
-	end := computeQuantile(m.samples, 1, func(request sample) float32 { return request.scheduledAt }) + 1
+	end := m.ComputeScheduledTime(1) + 1
 	intervals := make([][]sample, max(1, int(end/float64(toMilliseconds(window)))))
 	for _, request := range m.samples {
 		index := int(float64(request.scheduledAt) / end * float64(len(intervals)))
