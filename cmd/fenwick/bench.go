@@ -257,11 +257,18 @@ const coldUsage = "start the nodes with one ring and so few connections that 9 o
 func addBenchCostsFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var costs bench.Costs
 	flags.IntVar(&costs.NodeCount, "nodes", 300, "nodes")
-	flags.Float64Var(&costs.Rate, "rate", 0, "small uploads or reads per second; large uploads and 404s get a tenth (default: 15 per node)")
+	flags.Float64Var(&costs.Rate, "rate", 0, "small uploads or reads per second; large uploads and 404s get a tenth (default: 15 per node, or 0.25 with --emulated)")
 	flags.DurationVar(&costs.Duration, "duration", 20*time.Second, "length of each measurement")
 	flags.BoolVar(&costs.IsCold, "cold", false, coldUsage)
+	isEmulated := flags.Bool("emulated", false, "run the nodes on emulated home machines; enables the 6 flags below")
+	var machines bench.FullSize
+	addHardwareFlags(flags, &machines)
 	return func() bench.Benchmark {
-		costs.Rate = cmp.Or(costs.Rate, 15*float64(costs.NodeCount))
+		ratePerNode := 15.0
+		if *isEmulated {
+			costs.Machines, ratePerNode = &machines, 0.25
+		}
+		costs.Rate = cmp.Or(costs.Rate, ratePerNode*float64(costs.NodeCount))
 		return costs
 	}
 }

@@ -1,12 +1,14 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
 )
@@ -39,43 +41,72 @@ type Costs struct {
 	Duration time.Duration
 	// IsCold leaves the nodes so few connections that most requests find none into their group.
 	IsCold bool
+	// Machines, unless nil, has the limits of emulated machines.
+	Machines *FullSize
 }
+
+// IsEmulated reports whether the nodes run on emulated machines.
+func (b Costs) IsEmulated() bool { return b.Machines != nil }
 
 // Validate implements Benchmark.
 func (b Costs) Validate() error {
-	return errors.Join(checkAtLeast("nodes", b.NodeCount, quorum.GroupSize), checkAtLeast("rate", b.Rate, 1),
+	err := errors.Join(checkAtLeast("nodes", b.NodeCount, quorum.GroupSize), checkAtLeast("rate", b.Rate, 1),
 		checkAtLeast("duration", b.Duration, time.Millisecond))
+	if err == nil && b.IsEmulated() {
+		return b.buildSetup(1).Validate()
+	}
+	return err
+}
+
+// buildSetup returns Machines with the sizes of b, and a short warm-up.
+func (b Costs) buildSetup(ringCount int) FullSize {
+	setup := *b.Machines
+	setup.NodeCount, setup.RecordCount, setup.Hour = b.NodeCount, b.NodeCount, time.Hour
+	setup.Rates, setup.BaselineDuration = Rates{Reads: 1, Uploads: 1}, time.Second
+	setup.NetworkFlags = []string{fmt.Sprintf("--rings=%d", cmp.Or(ringCount, placement.DefaultRingCount))}
+	if b.IsCold {
+		setup.NetworkFlags = []string{"--rings=1", fmt.Sprintf("--max-connections=%d", computeColdConnectionLimit(b.NodeCount))}
+	}
+	return setup
 }
 
 func (b Costs) run(ctx context.Context, s *session) error {
-	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: time.Hour, isCold: b.IsCold}, func(c *cluster) error {
-		// No record is read twice, so no cache answers.
-		if err := s.preloadFixed(ctx, int(b.Rate*b.Duration.Seconds())+1, smallUploadSize); err != nil {
+	measure := func(c *cluster) error { return b.measureKinds(ctx, c) }
+	if b.IsEmulated() {
+		defer limitEmulator(b.NodeCount)()
+		return s.runOnEmulatedCluster(ctx, b.buildSetup(s.options.RingCount), 0, measure)
+	}
+	return s.runOnCluster(ctx, clusterOptions{nodeCount: b.NodeCount, hour: time.Hour, isCold: b.IsCold}, measure)
+}
+
+func (b Costs) measureKinds(ctx context.Context, c *cluster) error {
+	s := c.session
+	// No record is read twice, so no cache answers.
+	if err := s.preloadFixed(ctx, int(b.Rate*b.Duration.Seconds())+1, smallUploadSize); err != nil {
+		return err
+	}
+	selectKey := load.NewCrawlSelector(s.workload.Ledger.ListEntries())
+	if err := errors.Join(c.waitUntilSteady(ctx), sleep(ctx, b.Duration/2)); err != nil {
+		return err
+	}
+	idle, err := c.measureCost(ctx, func() error { return sleep(ctx, b.Duration) })
+	if err != nil {
+		return err
+	}
+	s.report.Add("idle_cores_used", idle.totals[cpuSecondsName]/idle.duration.Seconds())
+	s.report.Add("idle_handshakes_per_second", idle.totals[handshakesName]/idle.duration.Seconds())
+	// The reads come first, because the stores sort their segments after uploads.
+	for _, kind := range []requestKind{
+		{"read", b.Rate, s.workload.NewRead(s.driver, selectKey)},
+		{"missing_read", b.Rate / rareRequestDivisor, func() error { return s.workload.ReadMissingKey(s.driver) }},
+		{"upload", b.Rate, s.workload.NewUpload(s.driver, load.NewFixedSize(smallUploadSize))},
+		{"large_upload", b.Rate / rareRequestDivisor, s.workload.NewUpload(s.driver, load.NewFixedSize(largeUploadSize))},
+	} {
+		if err := b.measureKind(ctx, c, kind, idle); err != nil {
 			return err
 		}
-		selectKey := load.NewCrawlSelector(s.workload.Ledger.ListEntries())
-		if err := errors.Join(c.waitUntilSteady(ctx), sleep(ctx, b.Duration/2)); err != nil {
-			return err
-		}
-		idle, err := c.measureCost(ctx, func() error { return sleep(ctx, b.Duration) })
-		if err != nil {
-			return err
-		}
-		s.report.Add("idle_cores_used", idle.totals[cpuSecondsName]/idle.duration.Seconds())
-		s.report.Add("idle_handshakes_per_second", idle.totals[handshakesName]/idle.duration.Seconds())
-		// The reads come first, because the stores sort their segments after uploads.
-		for _, kind := range []requestKind{
-			{"read", b.Rate, s.workload.NewRead(s.driver, selectKey)},
-			{"missing_read", b.Rate / rareRequestDivisor, func() error { return s.workload.ReadMissingKey(s.driver) }},
-			{"upload", b.Rate, s.workload.NewUpload(s.driver, load.NewFixedSize(smallUploadSize))},
-			{"large_upload", b.Rate / rareRequestDivisor, s.workload.NewUpload(s.driver, load.NewFixedSize(largeUploadSize))},
-		} {
-			if err := b.measureKind(ctx, c, kind, idle); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	}
+	return nil
 }
 
 type requestKind struct {

@@ -44,10 +44,19 @@ func (b Churn) buildSetup(ringCount int) FullSize {
 	return setup
 }
 
+// limitEmulator bounds the threads and the memory of this process, which emulates hostCount machines, until restore is called.
+func limitEmulator(hostCount int) (restore func()) {
+	threadCount := runtime.GOMAXPROCS(min(runtime.NumCPU(), maxEmulatorThreadCount))
+	memoryLimit := debug.SetMemoryLimit(max(int64(hostCount)*emulatorBytesPerHost, minEmulatorBytes))
+	return func() {
+		runtime.GOMAXPROCS(threadCount)
+		debug.SetMemoryLimit(memoryLimit)
+	}
+}
+
 // runEmulated measures the faults on emulated machines, and follows every copy meanwhile.
 func (b Churn) runEmulated(ctx context.Context, s *session) error {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.NumCPU(), maxEmulatorThreadCount)))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(max(int64(b.NodeCount)*emulatorBytesPerHost, minEmulatorBytes)))
+	defer limitEmulator(b.NodeCount)()
 	setup := b.buildSetup(s.options.RingCount)
 	departureCount := b.countDepartures()
 	return s.runOnEmulatedCluster(ctx, setup, departureCount-b.countReturns(departureCount), func(c *cluster) error {
