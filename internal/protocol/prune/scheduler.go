@@ -411,7 +411,9 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 
 func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditResult) {
 	if state.runningCount--; finished.survey.isSkipped {
-		s.unsurveyedCount--
+		if s.unsurveyedCount--; s.unsurveyedCount == 0 {
+			s.service.Store.ResumeHoles()
+		}
 		s.window.removeAudit(finished)
 		s.lateMembers.addResults(s.service.Runtime.Now(), result.provers)
 	}

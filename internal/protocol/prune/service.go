@@ -58,6 +58,7 @@ type recordStore interface {
 	CheckDeviceReads() error
 	Remove(keys []record.Key) *store.Removal
 	DeferHoles(delay time.Duration)
+	ResumeHoles()
 	EndRemovals()
 }
 

@@ -134,7 +134,7 @@ func TestRecoveryTruncatesWithTheReserve(t *testing.T) {
 func TestDeferredRemovalsShareAHole(t *testing.T) {
 	const delay = time.Minute
 	for name, finish := range map[string]func(*fixture){
-		"end of removals": func(f *fixture) { f.EndRemovals() },
+		"resumption": func(f *fixture) { f.ResumeHoles() },
 		"end of the first delay": func(f *fixture) {
 			f.DeferHoles(time.Hour)
 			f.sleep(delay)

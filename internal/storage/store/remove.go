@@ -55,13 +55,23 @@ func (r *Removal) Commit() error {
 	return nil
 }
 
-// DeferHoles tells the store that more removals will follow within delay. Until then, or until EndRemovals, it punches no
+// DeferHoles tells the store that more removals will follow within delay. Until then, or until ResumeHoles, it punches no
 // holes, because adjacent removals then share one. A call during that time has no effect.
 func (s *Store) DeferHoles(delay time.Duration) {
 	now := s.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.holesDueAt = cmp.Or(s.holesDueAt, now.Add(delay))
+}
+
+// ResumeHoles ends the effect of DeferHoles.
+func (s *Store) ResumeHoles() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.holesDueAt != 0 {
+		s.holesDueAt = 0
+		s.reclaimSignal.Notify()
+	}
 }
 
 // takeHoleDelay returns the time until holes may be punched, or zero. In that case DeferHoles has an effect again.
@@ -80,8 +90,7 @@ func (s *Store) EndRemovals() {
 	now := s.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.removalsEndedAt, s.holesDueAt = now, 0
-	s.reclaimSignal.Notify()
+	s.removalsEndedAt = now
 	s.rewriteSignal.Notify()
 }
 
