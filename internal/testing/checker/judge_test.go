@@ -187,6 +187,13 @@ func TestJudge(t *testing.T) {
 		{"unavailable at a gateway that is cut off", func(r *testRun) { r.getRead().Status = 503; r.addFault(EffectPartitioned, 59, 62, r.nodes[9]) }, ""},
 		{"no reply from a killed gateway", func(r *testRun) { r.getRead().Status = 0; r.addFault(EffectStopped, 60.5, 62, r.nodes[9]) }, ""},
 		{"unavailable in a deployment whose nodes all vote", func(r *testRun) { r.getRead().Status, r.Header.External = 503, true }, "P2"},
+		{"connection refused between two samples of a deployment", func(r *testRun) {
+			r.getRead().Status, r.getRead().Error, r.Header.External = 0, "connect: connection refused", true
+		}, ""},
+		{"timeout in a deployment whose nodes all vote", func(r *testRun) {
+			r.getRead().Status, r.getRead().Error, r.Header.External = 0, "context deadline exceeded", true
+		}, "P2"},
+		{"connection refused without a fault", func(r *testRun) { r.getRead().Status, r.getRead().Error = 0, "connect: connection refused" }, "P2"},
 		{"missing seventh copy", func(r *testRun) { r.getFinalDisk(6).Keys = nil }, "P2"},
 
 		{"wrong bytes", func(r *testRun) { r.getRead().BodyHash[0]++ }, "P3"},

@@ -307,7 +307,7 @@ func (p *logParser) parseRingAssignments(fields *fieldReader, parties []certific
 		if len(fields.rest) > 0 && int(fields.rest[0]) == index {
 			size, signature := int(binary.BigEndian.Uint16(fields.readBytes(3)[1:])), fields.readBytes(ed25519.SignatureSize)
 			p.ringPrefixes[party] = fields.readBytes(size)
-			if !verifySignature(p.authority, signature, []byte(ringPrefixesDomain), p.authority[:], party.publicKey[:], party.position[:], p.ringPrefixes[party]) {
+			if !verifySignature(party.issuer, signature, []byte(ringPrefixesDomain), p.authority[:], party.publicKey[:], party.position[:], p.ringPrefixes[party]) {
 				return fmt.Errorf("the ring assignment of %s is invalid", party.position)
 			}
 		}

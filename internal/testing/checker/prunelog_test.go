@@ -92,6 +92,19 @@ func TestReadPruneLog(t *testing.T) {
 	}
 }
 
+func TestRingAssignmentIsSignedByTheIssuer(t *testing.T) {
+	registrar, prefixes := newTestSigner(201), make([]byte, 8)
+	party := certificate{publicKey: Hash(testPruner.getPublicKey()), position: testPruner.position, issuer: Hash(registrar.getPublicKey())}
+	for isValid, signer := range map[bool]testSigner{true: registrar, false: testAuthority} {
+		signature := signer.signParts([]byte(ringPrefixesDomain), testAuthority.getPublicKey(), party.publicKey[:], party.position[:], prefixes)
+		parser := &logParser{authority: Hash(testAuthority.getPublicKey()), ringPrefixes: map[certificate][]byte{}}
+		fields := &fieldReader{rest: slices.Concat([]byte{0, 0, byte(len(prefixes))}, signature, prefixes)}
+		if err := parser.parseRingAssignments(fields, []certificate{party}); (err == nil) != isValid {
+			t.Errorf("with the signer %s, parseRingAssignments() = %v, expected validity %t", signer.position, err, isValid)
+		}
+	}
+}
+
 // createNetworkFile returns the file of a network that has testAuthority as its authority, and no founders.
 func createNetworkFile(t *testing.T) string {
 	text := fmt.Appendf(nil, `{"version": 1, "authority": "%x", "hour": "1m0s"}`, testAuthority.getPublicKey())

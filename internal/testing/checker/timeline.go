@@ -3,6 +3,8 @@ package checker
 import (
 	"maps"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 )
 
@@ -36,7 +38,7 @@ func newTimeline(history *History) *timeline {
 		}
 	}
 	previous := map[Hash]Sample{}
-	for _, sample := range history.Samples {
+	for _, sample := range listSamples(history) {
 		last, isSampled := previous[sample.Node]
 		previous[sample.Node] = sample
 		if !sample.Voting {
@@ -53,6 +55,21 @@ func newTimeline(history *History) *timeline {
 		}
 	}
 	return t
+}
+
+// listSamples adds, to a history without a fault timeline, a sample for each refused connection. A restart can fit between two polls.
+func listSamples(history *History) []Sample {
+	if !history.Header.External {
+		return history.Samples
+	}
+	samples := slices.Clone(history.Samples)
+	for _, operation := range history.Operations {
+		if operation.Status == 0 && strings.HasSuffix(operation.Error, syscall.ECONNREFUSED.Error()) {
+			samples = append(samples, Sample{Time: operation.Start, Node: operation.Gateway})
+		}
+	}
+	slices.SortStableFunc(samples, func(a, b Sample) int { return a.Time.Compare(b.Time) })
+	return samples
 }
 
 func (t *timeline) getName(position Hash) string {
