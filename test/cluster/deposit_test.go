@@ -156,6 +156,12 @@ func TestCitizenDepositsAndLooksUpInBrowser(t *testing.T) {
 	b.pressKeyOn("check-all", kb.Enter)
 	b.waitForPage("lookup-two-down", "5 of 7 holders", "all of its 179 parts")
 
+	// The verdict of one record must not stand for a receipt of several.
+	listReceiptPath := filepath.Join(t.TempDir(), "list.receipt")
+	requireNoError(t, os.WriteFile(listReceiptPath, fmt.Appendf(nil, `{"fenwick_receipt":1,"records":[{"key":"%064d"},{"key":"%064d"}]}`, 1, 2), 0o600))
+	b.runSteps(chromedp.SetUploadFiles("#receipt-file", []string{listReceiptPath}))
+	b.waitForValue("document.body.innerText", "several separate files")
+
 	for input, expected := range map[string]string{"hello": "not the link", strings.Repeat("A", 64): "no such deposit"} {
 		b.openPage(pageURL)
 		b.pressKeyOn("reference", input+kb.Enter)

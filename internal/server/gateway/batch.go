@@ -14,6 +14,10 @@ const maxBatchBodyBytes = api.MaxWriteBatchBytes + api.MaxBatchCount*schema.Fram
 
 // writeBatch serves POST /v1/batch. A malformed body stores nothing.
 func (g *Gateway) writeBatch(w http.ResponseWriter, r *http.Request) error {
+	if needsReceipt, err := parseFlag(r, "receipt"); err != nil || needsReceipt {
+		discardBody(w, r)
+		return newError(schema.CodeBadRequest, "a batch gives no receipt: omit \"receipt\", and then send its keys to POST /v1/receipts")
+	}
 	return g.consumeBody(w, r, maxBatchBodyBytes, func(body []byte) error {
 		items, err := decodeBatch(body)
 		if err != nil {

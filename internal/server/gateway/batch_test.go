@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -41,6 +42,16 @@ func TestBatchHasAResultForEachRecord(t *testing.T) {
 	}
 	if actual, expected := must(connection.ConfirmSaved(t.Context(), keys)), []bool{true, true, false, true}; !slices.Equal(actual, expected) {
 		t.Errorf("ConfirmSaved returned %v, expected %v", actual, expected)
+	}
+}
+
+func TestBatchRefusesARequestForAReceipt(t *testing.T) {
+	node, response := fakenode.New(), httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodPost, "http://127.0.0.1/v1/batch?receipt=true", bytes.NewReader(encodeFrame(nil)))
+	request.RemoteAddr = "127.0.0.1:1"
+	New(Config{Node: node}).ServeHTTP(response, request)
+	if response.Code != http.StatusBadRequest || !strings.Contains(response.Body.String(), "/v1/receipts") || node.GetWriteCount() > 0 {
+		t.Errorf("the response is %d %s after %d writes, expected 400 and none", response.Code, response.Body, node.GetWriteCount())
 	}
 }
 

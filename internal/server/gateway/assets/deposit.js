@@ -7,7 +7,7 @@ const groupSize = 7;
 // A lookup stops after sampleBlockCount blocks, which is within the burst of a check without a token.
 const sampleBlockCount = 64;
 const depositRetrySeconds = 120, lookupRetrySeconds = 20;
-const receiptPrefixBytes = 4096;
+const receiptPrefixBytes = 1 << 20;
 
 const getElement = id => document.getElementById(id);
 const setText = (id, text) => { getElement(id).textContent = text; };
@@ -253,9 +253,12 @@ const lookUpLocation = () => startLookup(location.hash, location.hash ? invalidL
 
 async function lookUpReceipt(input) {
   const prefix = await input.files[0]?.slice(0, receiptPrefixBytes).text() ?? "";
-  const [reference = ""] = prefix.includes('"fenwick_receipt"') && prefix.match(/"(?:root|key)":\s*"\w+"/) || [];
+  const listValues = field => new Set(Array.from(prefix.matchAll(new RegExp(`"${field}":\\s*"(\\w+)"`, "g")), match => match[1]));
+  const roots = listValues("root"), references = roots.size > 0 ? roots : listValues("key");
   input.value = "";
-  startLookup(reference, "That file is not a receipt.");
+  if (!prefix.includes('"fenwick_receipt"') || references.size === 0) startLookup("", "That file is not a receipt.");
+  else if (references.size > 1) startLookup("", 'That receipt lists several separate files. Look up each by its key, or use "fenwick check".');
+  else startLookup([...references][0], "That file is not a receipt.");
 }
 
 function addListener(id, type, handle) {
