@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"unicode"
@@ -18,9 +17,9 @@ import (
 // stdoutPath is the output path that selects standard output.
 const stdoutPath = "-"
 
-// trimSource removes the white space around a pasted CID. White space at the end of "CID/PATH" is part of a name.
+// trimSource removes a byte order mark and the white space around a pasted CID. White space at the end of "CID/PATH" is part of a name.
 func trimSource(source string) string {
-	source = strings.TrimLeftFunc(source, unicode.IsSpace)
+	source = strings.TrimLeftFunc(strings.TrimPrefix(source, "\ufeff"), unicode.IsSpace)
 	if strings.Contains(strings.TrimPrefix(source, "/ipfs/"), "/") {
 		return source
 	}
@@ -48,7 +47,10 @@ func Export(ctx context.Context, gateway *client.Client, console Console, source
 	var presentBytes int64
 	switch {
 	case outputPath != stdoutPath:
-		presentBytes, err = tree.Export(ctx, entry, outputPath, tree.ExportOptions{Progress: progress, DescriptorCount: GetMaxConnectionCount()})
+		absent := &absentEntries{progress: progress}
+		presentBytes, err = tree.Export(ctx, entry, outputPath,
+			tree.ExportOptions{Progress: progress, DescriptorCount: GetMaxConnectionCount(), HandleFailure: absent.handleFailure})
+		err = cmp.Or(err, absent.getError())
 	case entry.Kind == tree.KindFile:
 		err = entry.CopyTo(ctx, io.MultiWriter(console.Stdout, progress))
 	default:
@@ -91,12 +93,13 @@ func ExportCAR(ctx context.Context, gateway *client.Client, console Console, sou
 	return nil
 }
 
+// createFileAt also removes the temporary files that an interrupted call has left for path.
 func createFileAt(path string, write func(io.Writer) error) error {
 	directory, name := filepath.Split(path)
-	root, err := os.OpenRoot(cmp.Or(directory, "."))
+	output, err := outputfile.OpenDirectory(cmp.Or(directory, "."), 1)
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	return outputfile.Create(root, cmp.Or(name, "."), write)
+	defer output.Close()
+	return output.Create(cmp.Or(name, "."), write)
 }

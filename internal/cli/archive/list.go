@@ -54,7 +54,8 @@ func List(ctx context.Context, gateway *client.Client, console Console, source s
 		return err
 	}
 	if entry.Kind == tree.KindDirectory {
-		err = entry.ListEntries(ctx, options.Recursive, printEntry)
+		absent := &absentEntries{progress: startProgress(console, "ls", false, func() int64 { return -1 })}
+		err = cmp.Or(entry.ListEntries(ctx, options.Recursive, printEntry, absent.handleFailure), absent.getError())
 	} else {
 		err = printEntry(tree.ListedEntry{Path: path.Base(trimSource(source)), CID: entry.CID, Kind: entry.Kind, Size: entry.Size, Target: entry.Target})
 	}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -89,7 +91,7 @@ func TestImportWithParentSendsOnlyChanges(t *testing.T) {
 	f.node.BeforeRead = func(record.Key) error { askedCount.Add(1); return nil }
 	var blocks, fullBlocks bytes.Buffer
 	previousCount := f.node.GetWriteCount()
-	root := f.importPath(t, "input", ImportOptions{Parent: " " + parent + "\n", Manifest: &blocks})
+	root := f.importPath(t, "input", ImportOptions{Parent: "\ufeff " + parent + "\r\n", Manifest: &blocks})
 	// The new blocks are a file, a chunk, its file's root and two directories.
 	if writeCount := f.node.GetWriteCount() - previousCount; writeCount != 5 || askedCount.Load() > 10 {
 		t.Errorf("Import wrote %d records and read or confirmed %d, expected 5 and at most 10", writeCount, askedCount.Load())
@@ -162,6 +164,56 @@ func TestExportResumes(t *testing.T) {
 			t.Errorf("with %s altered, Export returned %v, expected fs.ErrExist and no change", path, err)
 		}
 		writeFile(path, original)
+	}
+}
+
+func TestExportAndListContinuePastMissingEntries(t *testing.T) {
+	f, large := newFixture(t), generateContent(2*tree.ChunkBytes)
+	writeNumberedFiles(50)
+	writeFile("input/0000-directory/file", "file")
+	writeFile("input/0000-large", large)
+	root := f.importPath(t, "input", ImportOptions{})
+	missingKeys := []record.Key{
+		must(tree.ExtractKey(must(computeLocalCID(t.Context(), "input/0000-directory", false)))),
+		record.ComputeKey([]byte("input/0000")), record.ComputeKey([]byte(large[tree.ChunkBytes:])),
+	}
+	f.node.BeforeRead = func(key record.Key) error {
+		if slices.Contains(missingKeys, key) {
+			return fmt.Errorf("%w: %s", api.ErrNotFound, key)
+		}
+		return nil
+	}
+	err := Export(t.Context(), f.gateway, f.resetConsole(), root, "output")
+	if entries := must(os.ReadDir("output")); !errors.Is(err, client.ErrNotFound) || len(entries) != 49 {
+		t.Errorf("Export returned %v and wrote %d entries, expected ErrNotFound and 49", err, len(entries))
+	}
+	expectContains(t, f.stderr.String(), `left out: "0000"`, `left out: "0000-directory"`, `left out: "0000-large"`)
+	err = List(t.Context(), f.gateway, f.resetConsole(), root, ListOptions{Recursive: true})
+	if lineCount := strings.Count(f.stdout.String(), "\n"); !errors.Is(err, client.ErrNotFound) || lineCount != 51 {
+		t.Errorf("List returned %v and printed %d lines, expected ErrNotFound and 51", err, lineCount)
+	}
+}
+
+func TestExportCARReadsDirectoriesInBatchesAndRemovesItsLeftover(t *testing.T) {
+	f := newFixture(t)
+	for index := range 300 {
+		writeFile(fmt.Sprintf("input/%d/file", index), fmt.Sprint(index))
+	}
+	root := f.importPath(t, "input", ImportOptions{})
+	// A killed export leaves its temporary file.
+	var leftover string
+	_ = createFileAt("tree.car", func(io.Writer) error {
+		leftover = must(filepath.Glob(outputfile.TemporaryPrefix + "*"))[0]
+		return fs.ErrClosed
+	})
+	writeFile(leftover, "incomplete")
+	getCount := f.countRequests(t)
+	must(0, ExportCAR(t.Context(), f.gateway, f.resetConsole(), root, "tree.car"))
+	if _, err := os.Stat(leftover); !errors.Is(err, fs.ErrNotExist) || getCount("GET records") > 1 {
+		t.Errorf("Stat(%q) = %v after %d single reads, expected fs.ErrNotExist and 1", leftover, err, getCount("GET records"))
+	}
+	if actual := f.importPath(t, "tree.car", ImportOptions{IsCAR: true}); actual != root {
+		t.Errorf("the CAR file has the root %s, expected %s", actual, root)
 	}
 }
 

@@ -21,7 +21,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
-	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
@@ -69,6 +68,9 @@ func CreateReceipt(ctx context.Context, gateway *client.Client, console Console,
 
 // checkReceiptPath refuses to replace anything but an empty file, because an older receipt cannot be obtained again.
 func checkReceiptPath(path string) error {
+	if path == stdoutPath {
+		return fmt.Errorf("receipt: the path is %q, expected a new file, because a receipt does not go to standard output", path)
+	}
 	info, err := os.Lstat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(filepath.Dir(path))
@@ -83,20 +85,14 @@ func checkReceiptPath(path string) error {
 
 // writeReceipt creates the file at path only if every record that addRecords adds has been signed.
 func writeReceipt(ctx context.Context, gateway *client.Client, console Console, path string, addRecords func(*receiptWriter) error) error {
-	directory, err := os.OpenRoot(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	name := filepath.Base(path)
-	if info, err := directory.Lstat(name); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-		_ = directory.Remove(name) // Create reports a file that remains.
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		_ = os.Remove(path) // createFileAt reports a file that remains.
 	}
 	writer := &receiptWriter{
 		gateway: gateway, pipeline: newPipeline(ctx), hasCertificate: map[client.Position]bool{},
 		progress: startProgress(console, "receipt", false, func() int64 { return -1 }),
 	}
-	err = outputfile.Create(directory, name, func(output io.Writer) error {
+	err := createFileAt(path, func(output io.Writer) error {
 		writer.encoder = json.NewEncoder(output)
 		err := addRecords(writer)
 		if err == nil {

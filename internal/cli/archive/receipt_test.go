@@ -61,6 +61,25 @@ func TestReceiptOfPut(t *testing.T) {
 	}
 }
 
+func TestReceiptInsideItsDirectoryCoversThatDirectory(t *testing.T) {
+	f := newFixture(t)
+	for directory, deposit := range map[string]func(Console) error{
+		"put": func(console Console) error { return Put(t.Context(), f.gateway, console, []string{"put"}, putOptions) },
+		"import": func(console Console) error {
+			return Import(t.Context(), f.gateway, console, "import", ImportOptions{UploadOptions: uploadOptions})
+		},
+	} {
+		writeFile(directory+"/file", "content")
+		path := directory + "/receipt"
+		must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), path, deposit))
+		f.expectVerification(t, path, true, "saved by", directory)
+		f.expectVerification(t, path, false, "does not cover", directory+"/file", path)
+		if err := DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), stdoutPath, deposit); err == nil {
+			t.Errorf("%s: a receipt was written to a file named %q", directory, stdoutPath)
+		}
+	}
+}
+
 func TestUnsavedRecordGetsNoReceipt(t *testing.T) {
 	f := newFixture(t)
 	writeFile("manifest", f.node.Store([]byte("saved"), 7).String()+"\n"+f.node.Store([]byte("unsaved"), 4).String()+"\n")

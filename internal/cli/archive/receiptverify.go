@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,9 @@ type VerifyReceiptOptions struct {
 	LocalPaths []string
 	// SkipHidden leaves out the entries of LocalPaths whose name starts with ".", as ImportOptions.SkipHidden does.
 	SkipHidden bool
+
+	// ownFiles has the receipt and the command's output, which may be under LocalPaths but were not deposited.
+	ownFiles []fs.FileInfo
 }
 
 // verifiedRecord is a record whose signatures are valid.
@@ -62,6 +66,7 @@ func VerifyReceipt(ctx context.Context, console Console, path string, options Ve
 		defer file.Close()
 		input = file
 	}
+	options.ownFiles = statOutputs(input, console.Stdout, console.Stderr)
 	progress := startProgress(console, "verify", false, func() int64 { return -1 })
 	verified, err := readReceipt(ctx, input, receipt.NewVerifier(options.Network), progress)
 	if err != nil {
@@ -157,6 +162,9 @@ func (v *verifiedReceipt) describeRecords(ctx context.Context, options VerifyRec
 		if err != nil || !fileType.IsRegular() {
 			return err
 		}
+		if info, err := os.Stat(path); err == nil && containsFile(options.ownFiles, info) && !slices.Contains(options.LocalPaths, path) {
+			return nil
+		}
 		key, err := hashLocalFile(path)
 		if err != nil {
 			return err
@@ -210,7 +218,7 @@ func (v *verifiedReceipt) describeTree(ctx context.Context, options VerifyReceip
 	}
 	lines := []string{weakest.describe(fmt.Sprintf("%s  %d bytes  all %d blocks of the tree", v.root, byteCount, len(isInTree)))}
 	for _, path := range options.LocalPaths {
-		id, err := computeLocalCID(ctx, path, options.SkipHidden)
+		id, err := computeLocalCID(ctx, path, options.SkipHidden, options.ownFiles...)
 		switch {
 		case err != nil:
 			return nil, err
@@ -241,11 +249,11 @@ func (v *verifiedReceipt) findBlock(id cid.Cid) (verifiedRecord, error) {
 }
 
 // computeLocalCID returns the CID that Import gives path with ImportOptions.SkipSpecial.
-func computeLocalCID(ctx context.Context, path string, skipsHidden bool) (cid.Cid, error) {
+func computeLocalCID(ctx context.Context, path string, skipsHidden bool, skippedFiles ...fs.FileInfo) (cid.Cid, error) {
 	return tree.Importer{
 		Store: func(cid.Cid, record.Record) error { return ctx.Err() },
 		SkipEntry: func(path string, entry fs.DirEntry) bool {
-			return skipsHidden && strings.HasPrefix(filepath.Base(path), ".") || findSkipReason(entry, nil, true) != ""
+			return skipsHidden && strings.HasPrefix(filepath.Base(path), ".") || findSkipReason(entry, skippedFiles, true) != ""
 		},
 	}.Import(ctx, path)
 }

@@ -79,6 +79,8 @@ type uploader struct {
 	isSaved map[record.Key]bool
 	// isBatchRouteRefused is set once a gateway or a proxy has refused a request with several records.
 	isBatchRouteRefused atomic.Bool
+	// quotaRefusal stops further requests. Those in progress finish, because the gateway saves and charges their records.
+	quotaRefusal atomic.Pointer[error]
 
 	uploadedCount, uploadedBytes, skippedCount, failedCount atomic.Int64
 	// firstFailure is written only by the pipeline's report step.
@@ -98,6 +100,9 @@ func newUploader(ctx context.Context, gateway *client.Client, options UploadOpti
 
 // add queues item under name. It returns an error once the upload has stopped.
 func (u *uploader) add(name string, item record.Record) error {
+	if err := u.getQuotaRefusal(); err != nil {
+		return err
+	}
 	if u.pending.uploads == nil {
 		u.pending.uploads = map[record.Key]*upload{}
 	}
@@ -118,6 +123,13 @@ func (u *uploader) add(name string, item record.Record) error {
 	return u.submitPending()
 }
 
+func (u *uploader) getQuotaRefusal() error {
+	if err := u.quotaRefusal.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 func (u *uploader) submitPending() error {
 	submitted := u.pending
 	u.pending = batch{}
@@ -132,7 +144,7 @@ func (u *uploader) flush() error {
 	if err = cmp.Or(u.pipeline.wait(), err); err == nil {
 		u.pipeline = newPipeline(u.ctx)
 	}
-	return cmp.Or(err, u.describeFailures(u.firstFailure))
+	return cmp.Or(err, u.getQuotaRefusal(), u.describeFailures(u.firstFailure))
 }
 
 // markSaved sets wasSaved for the records that are saved. In a large network, asking for a small record costs as much as
@@ -210,7 +222,7 @@ func (u *uploader) planRequests(current batch) (requests [][]*upload) {
 // saveRecords sends items in one request, and then each that is not saved in a request of its own, which has retries.
 func (u *uploader) saveRecords(ctx context.Context, items []*upload) error {
 	var outcomes []client.PutOutcome
-	if len(items) > 1 {
+	if len(items) > 1 && u.getQuotaRefusal() == nil {
 		records := make([][]byte, len(items))
 		for index, item := range items {
 			records[index] = item.Data
@@ -241,11 +253,18 @@ func (u *uploader) countUpload(item *upload) {
 }
 
 func (u *uploader) saveRecord(ctx context.Context, item *upload) error {
+	if item.err = u.getQuotaRefusal(); item.err != nil {
+		return nil
+	}
 	if _, item.err = u.gateway.Put(ctx, item.Data); item.err == nil {
 		u.countUpload(item)
 		return nil
 	}
 	u.progress.advance(len(item.Data))
+	if errors.Is(item.err, client.ErrQuotaExceeded) {
+		u.quotaRefusal.CompareAndSwap(nil, new(item.err))
+		return nil
+	}
 	if !isRequestFailure(item.err) {
 		return item.err
 	}
@@ -263,11 +282,14 @@ func isRequestFailure(err error) bool {
 
 func (u *uploader) reportBatch(current batch) error {
 	for _, entry := range current.entries {
-		if item := current.uploads[entry.Key]; item != nil && item.err != nil {
+		switch item := current.uploads[entry.Key]; {
+		case item == nil || item.err == nil:
+			if err := u.reportSaved(entry); err != nil {
+				return err
+			}
+		case !errors.Is(item.err, client.ErrQuotaExceeded):
 			u.firstFailure = cmp.Or(u.firstFailure, item.err)
 			u.progress.printMessage("not saved: %q: %v", entry.Name, item.err)
-		} else if err := u.reportSaved(entry); err != nil {
-			return err
 		}
 	}
 	return nil

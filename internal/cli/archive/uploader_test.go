@@ -1,15 +1,51 @@
 package archive
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/server/gateway"
 )
+
+func TestPutAtAQuotaReportsEverySavedFile(t *testing.T) {
+	const acceptedCount = 5
+	f := newFixture(t)
+	for index := range 30 {
+		writeFile(fmt.Sprint("input/", index), fmt.Sprint(index, generateContent(maxCombinedRecordSize)))
+	}
+	var requestCount atomic.Int64
+	handler, refused := gateway.New(gateway.Config{Node: f.node}), make(chan struct{})
+	reportRefusal := sync.OnceFunc(func() { close(refused) })
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && requestCount.Add(1) > acceptedCount {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusTooManyRequests)
+			fmt.Fprint(w, `{"code":"quota_exceeded","error":"no quota"}`)
+			reportRefusal()
+			return
+		} else if r.Method == http.MethodPut {
+			<-refused
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	err := Put(t.Context(), must(client.New(proxy.URL)), f.resetConsole(), []string{"input"}, putOptions)
+	if lineCount := strings.Count(f.stdout.String(), "\n"); !errors.Is(err, client.ErrQuotaExceeded) || lineCount != acceptedCount {
+		t.Errorf("Put() = %v and printed %d lines, expected ErrQuotaExceeded and %d", err, lineCount, acceptedCount)
+	}
+	if maxCount := int64(acceptedCount + uploadOptions.Parallelism); requestCount.Load() > maxCount {
+		t.Errorf("Put sent %d records, expected at most %d", requestCount.Load(), maxCount)
+	}
+	expectContains(t, f.stderr.String(), "5 records uploaded")
+}
 
 func TestPutContinuesAfterAnyFailureOfOneFile(t *testing.T) {
 	for _, status := range []int{408, 413, 429, 500, 502} {

@@ -24,6 +24,8 @@ const (
 	dataModelExpansion = 64
 	// maxBlockDepth allows a sharded directory and a file of several levels at each of maxDepth levels.
 	maxBlockDepth = 8 * maxDepth
+	// maxParentAheadCount bounds the blocks with links that are read ahead, at all depths together. Each brings up to childAheadCount children.
+	maxParentAheadCount, childAheadCount = 256, 4
 )
 
 // Scope selects the blocks below the end of a path, as "dag-scope" does in the IPFS Trustless Gateway specification.
@@ -62,12 +64,16 @@ type CAR struct {
 	// blocks has those of the path, and last that of the entry.
 	blocks []carBlock
 	output storage.WritableCar
+	// parentAheadCount is the part of maxParentAheadCount that is in use.
+	parentAheadCount int
 }
 
 type carBlock struct {
 	id   cid.Cid
 	data []byte
 	err  error
+	// children has those of the block's children that were read with it.
+	children map[cid.Cid][]byte
 }
 
 // OpenCAR resolves the entry that names lead to from root. Without names, root need not be UnixFS.
@@ -169,14 +175,25 @@ func (c *CAR) writeBlockAndLinks(
 	}
 	links = selectLinks(links)
 	for index := 0; index < len(links) && err == nil; {
-		// Only raw blocks are read ahead, because the others would stay in memory while their subtrees are written.
-		run, aheadCount := links[index:index+1], 1
-		if c.source.FetchSmall != nil && run[0].isSmallFile() {
-			run, aheadCount = takePrefix(links[index:], Link.isSmallFile), SmallFetchConcurrency
-		} else if run[0].CID.Type() == cid.Raw {
+		run, aheadCount, fetch, parentCount := links[index:index+1], 1, c.fetchWhole, 0
+		switch {
+		case c.isLargeRaw(run[0]):
 			run, aheadCount = takePrefix(links[index:], c.isLargeRaw), fetchConcurrency
+		case run[0].isSmallFile():
+			run, aheadCount, fetch = takePrefix(links[index:], Link.isSmallFile), SmallFetchConcurrency, c.fetchIfSmall
+		case c.source.FetchSmall != nil && c.options.Scope == ScopeAll:
+			// These stay in memory while their subtrees are written, so each depth leaves half of the remainder to those below.
+			run, fetch = takePrefix(links[index:], func(link Link) bool { return link.CID.Type() != cid.Raw }), c.fetchWithChildren
+			parentCount = min(len(run), (maxParentAheadCount-c.parentAheadCount)/2)
+			aheadCount = max(parentCount, 1)
 		}
-		err = visitInOrder(run, aheadCount, func(link Link) carBlock { return c.fetchAhead(ctx, link, aheadCount) }, func(_ Link, child carBlock) error {
+		c.parentAheadCount += parentCount
+		err = visitInOrder(run, aheadCount, func(link Link) carBlock {
+			if data, isFetched := block.children[link.CID]; isFetched {
+				return carBlock{id: link.CID, data: data}
+			}
+			return fetch(ctx, link)
+		}, func(_ Link, child carBlock) error {
 			if errors.Is(child.err, errNotFetched) {
 				child.data, child.err = c.source.fetchBlock(ctx, child.id)
 			}
@@ -185,6 +202,7 @@ func (c *CAR) writeBlockAndLinks(
 			}
 			return writeChild(index-1, child)
 		})
+		c.parentAheadCount -= parentCount
 	}
 	return err
 }
@@ -202,11 +220,30 @@ func takePrefix(links []Link, isIncluded func(Link) bool) []Link {
 	return links
 }
 
-func (c *CAR) fetchAhead(ctx context.Context, link Link, aheadCount int) carBlock {
-	if aheadCount <= fetchConcurrency {
-		data, err := c.source.fetchBlock(ctx, link.CID)
-		return carBlock{link.CID, data, err}
+func (c *CAR) fetchWhole(ctx context.Context, link Link) carBlock {
+	data, err := c.source.fetchBlock(ctx, link.CID)
+	return carBlock{id: link.CID, data: data, err: err}
+}
+
+// fetchWithChildren is fetchIfSmall, and also reads the first children, so that a small directory needs no round trip of its own.
+func (c *CAR) fetchWithChildren(ctx context.Context, link Link) carBlock {
+	block := c.fetchIfSmall(ctx, link)
+	if block.err != nil || link.CID.Type() != cid.DagProtobuf {
+		return block
 	}
+	links, _ := decodeLinks(block.id, block.data) // listLinks reports the error.
+	links = slices.DeleteFunc(links[:min(len(links), childAheadCount)], c.isLargeRaw)
+	block.children = map[cid.Cid][]byte{}
+	_ = visitInOrder(links, childAheadCount, func(link Link) carBlock { return c.fetchIfSmall(ctx, link) }, func(_ Link, child carBlock) error {
+		if child.err == nil {
+			block.children[child.id] = child.data
+		}
+		return nil
+	})
+	return block
+}
+
+func (c *CAR) fetchIfSmall(ctx context.Context, link Link) carBlock {
 	if data, isFetched := c.source.fetchSmall(ctx, link.CID); isFetched {
 		return carBlock{id: link.CID, data: data}
 	}

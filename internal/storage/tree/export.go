@@ -49,6 +49,19 @@ type ExportOptions struct {
 	Progress io.Writer
 	// DescriptorCount bounds the file descriptors for the output.
 	DescriptorCount int
+	// HandleFailure may be nil.
+	HandleFailure FailureHandler
+}
+
+// FailureHandler receives the error of one entry, and returns nil to continue without that entry. It must be safe for concurrent use.
+type FailureHandler func(error) error
+
+// handleEntryError adds name to err, which may be nil, and passes it to h, if there is one.
+func (h FailureHandler) handleEntryError(name string, err error) error {
+	if err = wrapEntryError(name, err); err == nil || h == nil {
+		return err
+	}
+	return h(err)
 }
 
 // Export writes entry to outputPath, and returns the bytes of content that were already there. It skips an existing entry that has the
@@ -70,7 +83,8 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 	}
 	slotCount := int64(min(max(options.DescriptorCount/6, 1), exportConcurrency)) // Opening a file also opens its directory.
 	x := &exporter{
-		source: entry.source, output: output, progress: options.Progress, slots: semaphore.NewWeighted(slotCount - 1),
+		source: entry.source, output: output, progress: options.Progress, onFailure: options.HandleFailure,
+		slots:      semaphore.NewWeighted(slotCount - 1),
 		smallSlots: semaphore.NewWeighted(SmallFetchConcurrency), unbatchedSlots: semaphore.NewWeighted(slotCount),
 	}
 	ctx, x.fail = context.WithCancelCause(ctx)
@@ -82,11 +96,12 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 }
 
 type exporter struct {
-	source   Source
-	output   *outputfile.Directory
-	progress io.Writer
-	tasks    sync.WaitGroup
-	fail     context.CancelCauseFunc
+	source    Source
+	output    *outputfile.Directory
+	progress  io.Writer
+	onFailure FailureHandler
+	tasks     sync.WaitGroup
+	fail      context.CancelCauseFunc
 	// slots bound the tasks that may start others. unbatchedSlots are for the files that Source.FetchSmall has not returned.
 	slots, smallSlots, unbatchedSlots *semaphore.Weighted
 	presentBytes                      atomic.Int64
@@ -105,7 +120,7 @@ func (x *exporter) writeEntry(ctx context.Context, entry Entry, name string, dep
 	case depth > maxDepth:
 		return newDepthError(entry.CID)
 	case entry.Kind == KindFile:
-		return wrapEntryError(name, x.writeFile(ctx, entry, name))
+		return x.onFailure.handleEntryError(name, x.writeFile(ctx, entry, name))
 	case entry.Kind == KindSymlink:
 		return wrapEntryError(name, x.writeSymlink(entry, name))
 	}
@@ -114,6 +129,9 @@ func (x *exporter) writeEntry(ctx context.Context, entry Entry, name string, dep
 		return wrapEntryError(name, err)
 	}
 	links, err := entry.ListLinks(ctx, maxDirectoryBytes)
+	if err != nil {
+		return x.onFailure.handleEntryError(name, err)
+	}
 	for _, link := range links {
 		err = cmp.Or(x.startChild(ctx, link, path.Join(name, link.Name), isNew, depth+1), ctx.Err())
 		if err != nil {
@@ -147,7 +165,7 @@ func (x *exporter) startChild(ctx context.Context, link Link, name string, isAbs
 	writeChild := func() error {
 		child, err := x.source.Resolve(ctx, link.CID)
 		if err != nil {
-			return wrapEntryError(name, err)
+			return x.onFailure.handleEntryError(name, err)
 		}
 		return x.writeEntry(ctx, child, name, depth)
 	}

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"path"
 
@@ -20,17 +21,19 @@ type ListedEntry struct {
 }
 
 // ListEntries visits the entries of a directory in ascending order of name and, if isRecursive, those below each. It fetches no raw block.
-func (e Entry) ListEntries(ctx context.Context, isRecursive bool, visit func(ListedEntry) error) error {
-	return e.listBelow(ctx, "", isRecursive, 0, visit)
+func (e Entry) ListEntries(ctx context.Context, isRecursive bool, visit func(ListedEntry) error, onFailure FailureHandler) error {
+	return e.listBelow(ctx, "", isRecursive, 0, visit, onFailure)
 }
 
-func (e Entry) listBelow(ctx context.Context, directoryPath string, isRecursive bool, depth int, visit func(ListedEntry) error) error {
+func (e Entry) listBelow(
+	ctx context.Context, directoryPath string, isRecursive bool, depth int, visit func(ListedEntry) error, onFailure FailureHandler,
+) error {
 	if depth > maxDepth {
 		return newDepthError(e.CID)
 	}
 	links, err := e.ListLinks(ctx, maxDirectoryBytes)
 	if err != nil {
-		return err
+		return onFailure.handleEntryError(cmp.Or(directoryPath, "."), err)
 	}
 	type resolved struct {
 		entry Entry
@@ -45,12 +48,12 @@ func (e Entry) listBelow(ctx context.Context, directoryPath string, isRecursive 
 	}, func(link Link, child resolved) error {
 		childPath, entry := path.Join(directoryPath, link.Name), child.entry
 		if child.err != nil {
-			return wrapEntryError(childPath, child.err)
+			return onFailure.handleEntryError(childPath, child.err)
 		}
 		err := visit(ListedEntry{Path: childPath, CID: entry.CID, Kind: entry.Kind, Size: entry.Size, Target: entry.Target})
 		if err != nil || !isRecursive || entry.Kind != KindDirectory {
 			return err
 		}
-		return entry.listBelow(ctx, childPath, true, depth+1, visit)
+		return entry.listBelow(ctx, childPath, true, depth+1, visit, onFailure)
 	})
 }
