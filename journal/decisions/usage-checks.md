@@ -61,3 +61,76 @@ The founder's, volunteer's, archivist's and auditor's procedures were followed o
 | A node that lost both its log and `prune-totals` passed a first `fetch --all`, although the docs said that auditors are told. | The docs state the limit. |
 | A joining node that is too small for its certificate was told that it is copying. `admit` asked a founder for a gateway. | Both hints are gone. |
 | With every uplink saturated at 2.5 MB/s, 8 nodes saved 166 and 172 records of 200 kB in 30 s, against 470 with edc7aa7. | With 9 s before a relay counts as late or is hedged, one run saved 352. A longer wait before gathering parts, my first guess, gained nothing. |
+
+## Deposits and fleet operation, from the docs alone
+
+A model that had written none of the code did each job on real processes on loopback, from the README, docs/ and `--help`, and read code only after a failure.
+It had 4 cores, which the nodes and other work shared, and ext4 in memory. Each time is one run, and good only for comparing jobs.
+
+### Depositor, citizen and gateway operator
+
+There were 9 nodes, one killed and one paused throughout. The times are in seconds.
+
+| Job | 10,000 files of 2 KB | 3,000 directories of one file | 8,000 files in one directory | One file of 120 MiB |
+| --- | --- | --- | --- | --- |
+| `import` | 0.83 | 0.35 | 0.39 | 1.07 |
+| A plain rerun; with `--force` | 0.38; 0.60 | 0.26; 0.30 | 0.27; 0.37 | 0.34; 0.90 |
+| `--parent`, nothing changed | 0.20 | 0.46 | 0.26 | 0.18 |
+| The same with `--receipt` | 3.9 | 3.0 | 3.5 | 0.44 |
+| `receipt verify --file` | 1.9 | 1.0 | 1.2 | 0.25 |
+| `ls -R` | 0.09 | 0.31 | 0.12 | 0.03 |
+| `export` | 1.3 | 0.76 | 0.73 | 0.40 |
+| `check` | 1.4 | 0.63 | 0.53 | 0.60 |
+| `export --car`, before and after its fix | 0.71, 0.69 | 2.6, 0.24 | 1.4, 1.2 | 0.69, 0.71 |
+| `import --car` of saved blocks | 0.95 | 0.26 | 0.25 | 0.30 |
+
+| Job | Result |
+| --- | --- |
+| Receipts of 24 awkward files (control characters, Latin-1, 255 bytes, 200 levels, empty) | `put` 0.64 s, `import` 0.33 s. The CID equals Kubo's. |
+| Altered receipts and files | Refused: another size, time or root, 4 signers, a repeated one, a dropped block, truncation, a changed file or tree. Accepted: indentation, CRLF, a byte order mark, UTF-16. |
+| A nightly import with 1% changed, a rename and two changes of type | 0.33 s and 105 records, with the CID of a full import |
+| `export` and `restore` after three SIGKILLs | Identical trees, and no temporary file. A large file continued at 56 of 120 MiB. |
+| Kubo's CAR files: CIDv0, no raw leaves, trickle, rabin, buzhash, chunks of 1,000 bytes and 1 MiB, inline blocks, modes, small shards, dag-cbor | Imported and exported. Both the command and the gateway return Kubo's bytes, except that they omit inline blocks. BLAKE2 is refused clearly. Kubo imports all four trees above. |
+| Batches from Python | 256 writes in 24 ms, 100 reads in 4 ms, and a clear refusal past each limit |
+| The page in Chromium at 375 px, behind nginx with a path prefix | 0.2 s for a small file, with its receipt. Stop and Continue, a wrong code, a quota, a withheld file and a lookup on another gateway work. 100 MB took 4.8 s without nginx. |
+| Tokens, the access log and its rotation, nginx with default settings | As documented. A check of 230 blocks without a token takes 19 s, by its rate limit. |
+| The denylist, with a byte order mark, CRLF and upper case | 451 or `withheld` on every route of records, batches, checks, receipts and trees. A CAR stream breaks off. An edit applied in 0.4 s. |
+
+A wrong guess: the page seemed to need 16 s for 100 MB. That was under Playwright; a bare DevTools connection gave the 4.8 s.
+
+### Network operator
+
+`fenwick-check record` sent 30 writes and 100 reads per second to 14 founders in 7 domains, for 5 minutes of the jobs below. After the checker's two fixes, `verify` found no violation of P1 to P5 or P7 in
+9,911 saved writes, 29,814 reads and 24,379 deletions. Neither did it in a second run, with two registrars and a revocation.
+
+| Job | Result |
+| --- | --- |
+| A rolling upgrade to the build of `TestRollingUpgradeUnderLoad` | Each node was ready 0.3 to 0.4 s after its restart. `network upgrade` refused with 14, 7 and 1 old nodes. |
+| An old binary after the level was raised | It names the cause, is evicted within 30 s at an hour of 2 minutes, and is ready 1 s after its upgrade. |
+| `invite` and `join` | 0.1 to 0.2 s each. A reused, expired, truncated or mistyped code, and an exhausted delegation, each get their own message. |
+| The registrar killed before 6 joins, and twice at a write of its files | Where the reply was lost, the same directory got its certificate and another was refused. No code admitted two nodes. |
+| Two registrars at once; `revoke --admitted-by --except` | Both admitted. Only the unlisted node was revoked. |
+| The loss of a domain with 4 of 20 members | `network status` had predicted 4 copies for 1% of the keys, and that happened: 4 uploads failed until the eviction. The rule was broken because about 20 admitted nodes had never started, which the docs did not mention. |
+| 3 domains | `devnet up`, `invite` and `network status` warn. |
+| An allowance of 2 MB, and a SIGKILL | Exactly 2 MB were accepted, and none after the restart. |
+
+### Faults
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| The checker reported 20,709 violations of P1 and P5 after the first `join`. | It verified a ring assignment with the authority's key. The product and the Python verifier were right. | The issuer's key |
+| It reported a violation of P2 for a restart. | The restart fitted between two polls. | Without a fault timeline, a refused connection counts as a sample. |
+| The page gave a `put` receipt of 24 files the verdict of the first. | It took the first key. | It says that the receipt lists several files. |
+| One withheld or missing entry kept `export` and `ls` from all later ones, on every rerun. | Any error ended the walk. | They report it, continue and fail. |
+| At a quota, `put` printed no line and "0 records uploaded", though 20 were saved and charged. | The first refusal cancelled the requests in progress. | It only stops new ones. |
+| `receipt verify --file DIR` refused a directory that had the receipt in it. | The receipt counted as content. | It is left out, as a deposit leaves out its own output. |
+| `export --car` took a round trip for each block of small directories. | Only raw blocks were read ahead. | Up to 256 others are, each with its first 4 children. |
+| A killed `export --car` left 100 MB that no rerun removed. | It did not use `outputfile.Directory`. | It does, and so do receipts. |
+| `POST /v1/batch?receipt=true` gave 200 without a receipt; `--receipt -` created a file named `-`; `--parent` refused a byte order mark. | | 400; an error; accepted |
+
+Left as they are, because each gives a right answer:
+
+- `export --car` of a sharded directory still takes a round trip wherever files and shards alternate. The gateway's CAR stream reads no directory ahead.
+- `receipt create` for a record that was never saved retries for about 20 s, and then says "close group unavailable", with each holder's reason.
+- `receipt verify --file` cannot match a tree from another chunker, because it compares CIDs. The docs now say so.
+- `import` names a refused block by its CID, and not by its file.
