@@ -81,7 +81,7 @@ There were 9 nodes, one killed and one paused throughout. The times are in secon
 | `ls -R` | 0.09 | 0.31 | 0.12 | 0.03 |
 | `export` | 1.3 | 0.76 | 0.73 | 0.40 |
 | `check` | 1.4 | 0.63 | 0.53 | 0.60 |
-| `export --car`, before and after its fix | 0.71, 0.69 | 2.6, 0.24 | 1.4, 1.2 | 0.69, 0.71 |
+| `export --car`, before and after its fix | 0.71, 0.69 | 2.6, 0.24 | 1.4, 0.67 | 0.69, 0.71 |
 | `import --car` of saved blocks | 0.95 | 0.26 | 0.25 | 0.30 |
 
 | Job | Result |
@@ -124,13 +124,14 @@ A wrong guess: the page seemed to need 16 s for 100 MB. That was under Playwrigh
 | One withheld or missing entry kept `export` and `ls` from all later ones, on every rerun. | Any error ended the walk. | They report it, continue and fail. |
 | At a quota, `put` printed no line and "0 records uploaded", though 20 were saved and charged. | The first refusal cancelled the requests in progress. | It only stops new ones. |
 | `receipt verify --file DIR` refused a directory that had the receipt in it. | The receipt counted as content. | It is left out, as a deposit leaves out its own output. |
-| `export --car` took a round trip for each block of small directories. | Only raw blocks were read ahead. | Up to 256 others are, each with its first 4 children. |
+| `export --car` took a round trip for each block of small directories. | Only raw blocks were read ahead. | Up to 256 others are, each with its first 4 children. For a sharded directory that gave 1.2 s, and 0.67 s once files and shards shared a run. |
+| `check` and `export` refused the page's link, which the docs seemed to allow. | They took only its CID. | They take either. |
 | A killed `export --car` left 100 MB that no rerun removed. | It did not use `outputfile.Directory`. | It does, and so do receipts. |
 | `POST /v1/batch?receipt=true` gave 200 without a receipt; `--receipt -` created a file named `-`; `--parent` refused a byte order mark. | | 400; an error; accepted |
 
 Left as they are, because each gives a right answer:
 
-- `export --car` of a sharded directory still takes a round trip wherever files and shards alternate. The gateway's CAR stream reads no directory ahead.
+- The gateway's CAR stream reads no directory ahead.
 - `receipt create` for a record that was never saved retries for about 20 s, and then says "close group unavailable", with each holder's reason.
 - `receipt verify --file` cannot match a tree from another chunker, because it compares CIDs. The docs now say so.
 - `import` names a refused block by its CID, and not by its file.

@@ -17,9 +17,13 @@ import (
 // stdoutPath is the output path that selects standard output.
 const stdoutPath = "-"
 
-// trimSource removes a byte order mark and the white space around a pasted CID. White space at the end of "CID/PATH" is part of a name.
+// trimSource removes a byte order mark and the white space around a pasted CID, and takes the CID from a link of the deposit page.
+// White space at the end of "CID/PATH" is part of a name.
 func trimSource(source string) string {
 	source = strings.TrimLeftFunc(strings.TrimPrefix(source, "\ufeff"), unicode.IsSpace)
+	if page, root, isLink := strings.Cut(source, "/deposit#"); isLink && strings.Contains(page, "://") {
+		source = root
+	}
 	if strings.Contains(strings.TrimPrefix(source, "/ipfs/"), "/") {
 		return source
 	}

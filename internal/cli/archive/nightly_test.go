@@ -239,6 +239,7 @@ func TestList(t *testing.T) {
 		{root, false, `0 empty|3 "line\nfeed"|- link -> sub|- sub/`},
 		{root, true, `0 empty|3 "line\nfeed"|- link -> sub|- sub/|300000 sub/large`},
 		{root + "/sub/large", false, "300000 large"},
+		{"https://example.org/archive/deposit#" + root, false, `0 empty|3 "line\nfeed"|- link -> sub|- sub/`},
 	} {
 		if actual := strings.Join(listNames(testCase.source, ListOptions{Recursive: testCase.isRecursive}), "|"); actual != testCase.expected {
 			t.Errorf("List(%+v) printed %q", testCase, actual)

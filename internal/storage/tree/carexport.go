@@ -176,14 +176,16 @@ func (c *CAR) writeBlockAndLinks(
 	links = selectLinks(links)
 	for index := 0; index < len(links) && err == nil; {
 		run, aheadCount, fetch, parentCount := links[index:index+1], 1, c.fetchWhole, 0
+		smallFiles, canReadParents := takePrefix(links[index:], Link.isSmallFile), c.source.FetchSmall != nil && c.options.Scope == ScopeAll
 		switch {
 		case c.isLargeRaw(run[0]):
 			run, aheadCount = takePrefix(links[index:], c.isLargeRaw), fetchConcurrency
-		case run[0].isSmallFile():
-			run, aheadCount, fetch = takePrefix(links[index:], Link.isSmallFile), SmallFetchConcurrency, c.fetchIfSmall
-		case c.source.FetchSmall != nil && c.options.Scope == ScopeAll:
+		case len(smallFiles) >= min(len(links)-index, maxParentAheadCount), len(smallFiles) > 0 && !canReadParents:
+			run, aheadCount, fetch = smallFiles, SmallFetchConcurrency, c.fetchIfSmall
+		case canReadParents:
 			// These stay in memory while their subtrees are written, so each depth leaves half of the remainder to those below.
-			run, fetch = takePrefix(links[index:], func(link Link) bool { return link.CID.Type() != cid.Raw }), c.fetchWithChildren
+			run = takePrefix(links[index:min(index+SmallFetchConcurrency, len(links))], func(link Link) bool { return !c.isLargeRaw(link) })
+			fetch = c.fetchWithChildren
 			parentCount = min(len(run), (maxParentAheadCount-c.parentAheadCount)/2)
 			aheadCount = max(parentCount, 1)
 		}
