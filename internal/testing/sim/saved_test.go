@@ -39,6 +39,12 @@ func (s *simulation) checkAfterUnconfirmedTakeOver() {
 	s.waitUntil(s.networkFile.DepartureTimeout(), 10*time.Millisecond, func() bool { return isCut })
 	newcomer.run.process.Go(func() { s.writeRecord(newcomer, tracked) })
 	s.sleep(300 * time.Millisecond)
+	// The write may first wait for a forwarder that is cut off.
+	s.waitUntil(2*time.Second, 10*time.Millisecond, func() bool {
+		s.inspectSyncedDisks()
+		return len(s.listHolders(tracked.Key)) >= writeQuorum
+	})
+	s.sleep(10 * time.Millisecond)
 	expectSaved(false)
 	s.round.filters = nil
 	s.checkConvergence()
