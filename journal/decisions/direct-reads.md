@@ -70,7 +70,7 @@ The pruner's own digests use the page cache, and serve no challenge. Three mutat
 | Not kept: lowest cell first, and each challenge waits 100 ms | 5.56 | |
 
 The least is 2.6. **Sharing saves only 6%, because the pruners of a cell challenge at different times.** Each has about 120 cells and a window of 2 to 16, so a common order does not make them meet.
-They need a common trigger: a prover that is challenged could tell the other former members of the cell to audit it now. That is not built.
+They need a common trigger: a prover that is challenged could tell the other former members of the cell to audit it now. [Starting all small audits together](grouped-audits.md) later did that.
 
 All of these together, in alternating valid runs of `fenwick bench reclaim --baseline 3s` on a dedicated VM with 32 cores. The share of huge pages in this gain was not measured apart. Sharing saved 10% there.
 

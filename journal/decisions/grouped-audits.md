@@ -30,6 +30,8 @@ The VMs differed: the second and third row are nearly the same code. Other work 
 | B | The same | 7.9, 7.5, 8.4 | 153, 140, 153 | 3.0 | 45, 34, 44 | 249, 239, 211 |
 | C | 2. Shared commits, and deferred holes | 6.2, 6.9, 7.0 | 125, 133, 136 | 2.9 | 23, 22, 28 | 222, 189, 230 |
 | C | 3. Audits start at the end of the take-overs | 7.0, 7.0, 6.9 | 128, 129, 121 | 2.8 | 16, 16, 14 | 92, 103, 73 |
+| D | The same, on a VM whose disk often wrote slowly | 7.6, 10.8, 10.3 | 132, 174, 163 | 2.8 | 20, 18, 14 | 80, 375, 431 |
+| D | 4. Scattered records in one pass | 6.8, 8.4, 7.6 | 122, 125, 124 | 2.8 | 16, 11, 15 | 107, 218, 214 |
 
 Bold runs are void by read latency.
 
@@ -37,7 +39,47 @@ Bold runs are void by read latency.
    One signature for several cells would save about 3 CPU-seconds on cores that are idle. The spare member follows from the group's ID: with a choice by latency, all 7 would read.
 2. Holes fell from 7,000 to 2,900, and fsyncs during the proofs from 2,700 to 2,300 a second, of which most are uploads. The two parts were not timed apart.
 3. Audits had competed for the processors with the gossip and confirmations of the later take-overs, for which writes wait. This gains no time, and halves upload p99.
-4. A prover reads the scattered records of all waiting challenges in one pass, in which they are dense.
+4. A prover reads the scattered records of all waiting challenges in one pass, in which they are dense. Read requests fell by a third. Series D overstates the gain:
+   its first pair, with equal hand-offs, gained 0.8 s, and its fsyncs were slower behind the larger reads.
+
+`bench prune --records 60000` on 6 shared cores, two alternating pairs, went from 55,000 to 96,000 deletions a second, and from 13,500 to 22,000 per CPU-second.
+
+## What remains of a wave
+
+A run on a fast disk takes 6.4 to 7.0 s: 0.35 to start the newcomers, 1.7 to copy, 0.6 for the take-overs, 3.2 to read 8.3 GB, and 0.8 for the holes. The device is busy in all but the first and third part.
+**With this device, 5 s is below the sum of its work**, which is 5.7 s. The benchmark's `roofline_seconds` of 3 leaves out the cost of requests and holes, and the uploads. Upload p99 stays above 50 ms, because an fsync is 3 requests in that queue.
+
+In 8 of the last 12 runs, the disk wrote at about a third of its usual rate, and the hand-off took 3.9 to 10.2 s. So `--paused 0` could not be compared; the fastest runs took 6.9 s with it and 6.4 without.
+**Two of those runs then needed 8 s to prune instead of 4, for an unknown reason.** They had no trace, and a rate limit on 24 nodes did not reproduce it. Holes that stayed deferred for their whole 7.5 s would fit, so they now resume with the last small audit. That was not timed.
+
+## What remains of a return
+
+`bench return --rings 1 --nodes 14 --hour 10m --seed 1` on 6 shared cores, one traced run each.
+
+| Node size | Seconds | MB/s | Read seeks; write seeks | Disk roofline, s |
+| --- | --- | --- | --- | --- |
+| 600 MB, after change 1 | 7.05 | 83 | 1,518; 1,309 | 2.9 |
+| 600 MB, and a cell's last batch no longer waits for short queues | 6.27 | 93 | 1,425; 1,277 | 2.9 |
+| The same with 300 MB | 4.45 | 66 | 995; 926 | 1.4 |
+| 600 MB, `--impaired`; 502 of 584 MB count | 7.04 | 71 | 1,350; 1,204 | 3.6 |
+
+- *The first proof* comes after 1.8 s: 0.26 to open the store, 0.38 for the lease, 0.08 to measure, 0.2 to compare, 0.4 to fetch the first cells' missed records, and the rest for the step, its confirmation and a survey.
+- *The last take-over* comes after 3.2 s, because 11 MB of missed records take 2.1 s on new connections, where the link would need 0.9. By then the disks have a backlog, so it delays little.
+- *From the first proof on, the busiest disk never idles.* About a third of its time is seeks, for uploads, membership, commits, clients' reads and unsorted records.
+- **The second 300 MB took 1.8 s, which is 160 MB/s at 4.9 MB per seek.** The other 2.6 s do not grow with the data, and so the target is out of reach at 600 MB. That slope comes from two runs.
+- *Impaired,* the run is 12% longer and its roofline 27%. Half of the lower rate is the surplus that the clock leaves out.
+
+## A deep store
+
+`bench deep --scale-factor 1 --seed 1` on 6 shared cores, one run each.
+
+| Records | Seconds from a crash to a vote | MiB; peak | Seconds to reclaim a fifth |
+| --- | --- | --- | --- |
+| 500,000 of 1 KiB | 0.4 | 123; 172 | 1.7 |
+| 3 million of 1 KiB | 1.5 | 232; 321 | 4.6 |
+| 5 million of 512 bytes | 2.3 | 339; 443 | 4.5 |
+
+With 5 million of 1 KiB on a filesystem of 19 GB, the benchmark's copy of the store did not become idle within 10 minutes. I suspect a lack of space for its rewrites, and did not confirm that.
 
 ## What failed
 
