@@ -21,14 +21,14 @@ func (f *guardFixture) requireSteadyOverload(t *testing.T, entries []*member, ca
 	const warmUpDuration, measuredDuration = 30 * time.Second, 30 * time.Second
 	measuredSince := f.scheduler.Now() + warmUpDuration
 	isMeasured := func(at time.Duration) bool { return at >= measuredSince && at < measuredSince+measuredDuration }
-	var refusalDelays []time.Duration
-	successCount, failureCount := 0, 0
+	var successTimes, refusalDelays []time.Duration
+	failureCount := 0
 	for index := 0; f.scheduler.Now() < measuredSince+measuredDuration; index++ {
 		entry, startedAt := entries[index%len(entries)], f.scheduler.Now()
 		entry.run.process.Go(func() {
 			switch err := request(entry); {
 			case err == nil && isMeasured(f.scheduler.Now()):
-				successCount++
+				successTimes = append(successTimes, f.scheduler.Now())
 			case errors.Is(err, api.ErrBusy) && isMeasured(startedAt):
 				refusalDelays = append(refusalDelays, f.scheduler.Now()-startedAt)
 			case err != nil && !errors.Is(err, api.ErrBusy):
@@ -39,11 +39,18 @@ func (f *guardFixture) requireSteadyOverload(t *testing.T, entries []*member, ca
 	}
 	f.sleep(26 * time.Second)
 	slices.Sort(refusalDelays)
-	f.require(len(refusalDelays) > 0, "no request was refused, %d succeeded and %d failed", successCount, failureCount)
-	fraction, refusalDelay := float64(successCount)/measuredDuration.Seconds()/capacity, refusalDelays[len(refusalDelays)*95/100]
+	f.require(len(refusalDelays) > 0 && len(successTimes) > 0, "%d requests were refused, %d succeeded and %d failed", len(refusalDelays), len(successTimes), failureCount)
+	fraction, refusalDelay := computeSuccessRate(successTimes, measuredDuration)/capacity, refusalDelays[len(refusalDelays)*95/100]
 	t.Logf("%.2f of the capacity, %d failures, %d refusals with a median of %v, a p95 of %v and a maximum of %v",
 		fraction, failureCount, len(refusalDelays), refusalDelays[len(refusalDelays)/2], refusalDelay, slices.Max(refusalDelays))
 	f.require(fraction >= 0.9 && failureCount == 0 && refusalDelay < time.Second, "expected 0.9 of the capacity, no failure and a p95 under 1s")
+}
+
+// computeSuccessRate returns the successes per second in duration. One sync ends up to 5 s of writes at once, so it measures from the first such group to the last.
+func computeSuccessRate(times []time.Duration, duration time.Duration) float64 {
+	const groupDuration, maxGroupInterval = 100 * time.Millisecond, 5 * time.Second
+	firstGroupCount, _ := slices.BinarySearch(times, times[0]+groupDuration)
+	return float64(len(times)-firstGroupCount) / max(times[len(times)-1]-times[0], duration-2*maxGroupInterval).Seconds()
 }
 
 // enlargeDisks restarts all members with room for the records of a sustained load.
