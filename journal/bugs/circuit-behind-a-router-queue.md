@@ -24,4 +24,4 @@ Neither change showed a gain, so neither was kept. Request counters showed two c
 
 `TestUploadBehindARouterQueueSurvivesASlowConnection` models the second with one slow connection.
 
-**The second cause is fixed** with [the flow controller](../decisions/flow-control.md). The runs on real processes were not repeated, so the first may remain.
+**Fixed in the simulator** with [the flow controller](../decisions/flow-control.md). The runs on real processes were not repeated, and a queue of over 2 s still times pings out.

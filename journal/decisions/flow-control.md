@@ -67,6 +67,7 @@ Admission takes 2.9 to 3.6% of a node's CPU time at the peak, against 2.6% befor
 - **Relays in the order of their round trips** left some uplinks idle while others had 13 s of queue: 0.75 to 0.96 in 6 seeds. Under a backlog the relays with the fewest pending parts go first: 0.92 to 1.01. A higher least window instead gave 503s.
 - **Whole copies after a slow second hop.** A relay reports a part's arrival. After 3 s, an upload that would miss its deadline sends whole copies if 7 fit at the first hop's rate. That also fired when all uplinks were full, at 7.8 copies per upload instead of 6.1, so it requires that the node has relayed nothing meanwhile.
 - **A slow connection behind a router queue** kept its parts, because it delivered one every 4.7 s. Progress now exempts a peer from hedges for only twice the hedge delay, and the queueing delay no longer applies once most relays are idle. Each alone left the test failing.
+  A sudden queue also made all relays look stalled, which ended the scatter after 1.2 s and cost 6.4 s. It now waits 4 s for them.
 - **A shared link on which only bodies queue** gave 503 to 48 of 120 reads. A request that times out while its members answer pings, and report no wait for their disks, now gets 429: 35 reads, and no 503. The old test allowed no 429 either, which no design meets: the reads need more than the link carries in their timeout.
 
 ## Leases on a saturated link stay a known issue

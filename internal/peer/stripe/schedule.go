@@ -14,6 +14,8 @@ const (
 	lateFactor     = 3
 	// abandonTimeout without any progress ends a transfer that has no other peer to ask.
 	abandonTimeout = 10 * time.Second
+	// A sudden queue in the router makes all relays look stalled, and a new scatter starts from the first part. So a scatter waits for relayAbandonDelay.
+	relayAbandonDelay = 4 * time.Second
 	// maxQueueDelay is how long the progress of other transfers keeps a peer from being late in this one.
 	maxQueueDelay = 8 * time.Second
 	// At most one part in hedgeDivisor is repeated while its first peer makes progress, and one more before that peer is late.
@@ -82,6 +84,8 @@ type schedule struct {
 	hedgesOnlySilence bool
 	// queueDelay is the usual latency of a request while the links are congested, and otherwise zero.
 	queueDelay time.Duration
+	// minAbandonDelay is the least silence after which a stalled peer is abandoned.
+	minAbandonDelay time.Duration
 	// firstHedgeDelay, unless zero, is when one part is repeated although none has arrived, which a slow peer that has them all would prevent.
 	firstHedgeDelay time.Duration
 
@@ -140,7 +144,7 @@ func (s *schedule) observeHealth(now sched.Instant, peerIndex int, health rpc.He
 		if peer.overtakenAfter > 0 && now.Sub(peer.requests[0].sentAt) > max(s.minHedgeDelay, overtakenFactor*peer.overtakenAfter) {
 			peer.isLate = true
 		}
-		peer.isAbandoned = silence > timeout && (health.IsStalled || silence > abandonTimeout)
+		peer.isAbandoned = silence > max(timeout, s.minAbandonDelay) && (health.IsStalled || silence > abandonTimeout)
 	}
 }
 

@@ -83,7 +83,7 @@ func (t *Transfer) Run() bool {
 	plan.hedgesOnlySilence = t.Client.GetBaseRoundTrip() <= maxShortRoundTrip
 	hopCount := time.Duration(1)
 	if t.IsRelayed {
-		hopCount++
+		hopCount, plan.minAbandonDelay = 2, relayAbandonDelay
 	}
 	if t.ExtraConnectionCount > 1 {
 		plan.useConnections(t.ExtraConnectionCount, (hopCount*100+hedgeMarginPercent)*t.Client.GetBaseRoundTrip()/100)
