@@ -35,10 +35,11 @@ The window is what the queue delivers in a target delay plus 3 service times, an
 | --- | --- | --- |
 | One uplink, small uploads; one downlink, small or large reads | 1.00, at once | 1.00, at once |
 | A relay to 4 of the group | 0 saved, and 561 got 503 | 1.00, at once |
-| All uplinks, records of 70 kB (3 seeds; 6 seeds) | 0.77 to 0.94, 5 to 5.8 s, 2 to 28 got 503 | 0.92 to 1.01, at once, no 503 |
-| The disks of a group, through 5 gateways | 0.30, no 429, and 1,864 got 503 | 1.00, at once |
-| The same with forwarded writes | 0.00, 25 s, and 868 got 503 | 1.02, 7 ms |
+| All uplinks, records of 70 kB (3 seeds; 20 seeds) | 0.77 to 0.94, 5 to 5.8 s, 2 to 28 got 503 | At least 0.93, at once, no 503 |
+| The disks of a group, through 5 gateways | 0.30, no 429, and 1,864 got 503 | At least 0.93 in 20 seeds, at once |
+| The same with forwarded writes | 0.00, 25 s, and 868 got 503 | At least 0.93 in 20 seeds, under 1 s |
 
+Single refusals still take up to 14 s. The test counts from the first group of receipts to the last, because one sync ends 105 writes: a fixed interval gave 0.88 where that gives 0.91.
 Of a burst of 600 large reads on full uplinks, about 535 now succeed, where the test requires 480.
 
 On processes the limit is the CPU: `fenwick bench upload --nodes 8 --size 4KiB --interface http --overload`, on 3 cores of a busy machine, which the generator shares.
@@ -63,7 +64,8 @@ Admission takes 2.9 to 3.6% of a node's CPU time at the peak, against 2.6% befor
 - **A disk target of 8 s** let a backlog of 20 s build up before the first credit, because each group commit was twice as long as the last.
 - **A credit that returned to 32 MiB** after one quick receipt released all waiters at once: 0.76 of the capacity, with refusals after 25 s. It now grows by one write per receipt.
 - **Forwarded writes on slow disks** reached 0.08 with credits alone. The entry node hedged, gave up after 5 to 8 s and wrote directly, so each upload was stored up to 3 times. It now waits for a forwarder that has reported the record.
-- **A standing queue of 18 s** left no margin, so noise refused accepted requests after 12 to 15 s. After 6 s of waiters a new request gets half of its time, and keeps its place. A closed loop whose queue is between 9 and 18 s now sees 429, which `put` retries.
+- **A standing queue of 18 s** left no margin, so noise refused accepted requests after 12 to 15 s. After 6 s of waiters a new request gets two thirds of its time, and keeps its place. A closed loop whose queue is between 12 and 18 s now sees 429, which `put` retries.
+  With half of the time, too few writes waited to refill a slow disk: the worst of 40 runs had 0.89, against 0.93.
 - **Relays in the order of their round trips** left some uplinks idle while others had 13 s of queue: 0.75 to 0.96 in 6 seeds. Under a backlog the relays with the fewest pending parts go first: 0.92 to 1.01. A higher least window instead gave 503s.
 - **Whole copies after a slow second hop.** A relay reports a part's arrival. After 3 s, an upload that would miss its deadline sends whole copies if 7 fit at the first hop's rate. That also fired when all uplinks were full, at 7.8 copies per upload instead of 6.1, so it requires that the node has relayed nothing meanwhile.
 - **A slow connection behind a router queue** kept its parts, because it delivered one every 4.7 s. Progress now exempts a peer from hedges for only twice the hedge delay, and the queueing delay no longer applies once most relays are idle. Each alone left the test failing.

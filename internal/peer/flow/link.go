@@ -26,7 +26,7 @@ const (
 	// A request may overrun its deadline by 1/graceDivisor of the time that it has waited, so that noise causes no late refusal.
 	graceDivisor = 5
 	// After settlingDuration with waiters, a burst has become an overload, in which a longer queue gains nothing.
-	// A new request then gets half of its time, and is accepted or refused for good.
+	// A new request then gets two thirds of its time, and is accepted or refused for good.
 	settlingDuration = 6 * time.Second
 	// A message is overtaken once a later one has arrived, and it has been in flight for overtakenFactor times the tail latency.
 	overtakenFactor = 2
@@ -150,7 +150,7 @@ func (l *Link) acceptWaiter(now sched.Instant, ticket *Ticket) bool {
 	timeout := ticket.deadline.Sub(now) + now.Sub(ticket.arrivedAt)/graceDivisor
 	switch isSettled := ticket.arrivedAt.Sub(l.window.waitingSince) >= settlingDuration; {
 	case isSettled && ticket.decided == nil && len(l.waiters) > 0:
-		timeout /= 2
+		timeout = timeout * 2 / 3
 	case isSettled && ticket.decided != nil && groupDelay != sched.Forever:
 		linkDelay, groupDelay = l.window.latency, 0
 	}
