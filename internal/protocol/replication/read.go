@@ -171,6 +171,9 @@ type readAttempt struct {
 	deferredSources []*identity.Member
 	// distantHolders may have the record as surplus, according to the replies.
 	distantHolders []*identity.Member
+	// relayedMembers need no request, because a relay has delivered their misses.
+	relayedMembers []*identity.Member
+	hasAskedRelay  bool
 }
 
 func (r *readAttempt) isAbsent() bool {
@@ -280,6 +283,7 @@ func (r *readAttempt) askGroup() bool {
 			}
 			return true
 		case reply.GetStatus() == wire.StatusAbsent:
+			unasked = r.collectMisses(reply.Peer, unasked)
 			sendCount = len(unasked)
 		}
 	}
@@ -326,7 +330,7 @@ func (r *readAttempt) askFallbackMembers() bool {
 	r.isLastResort = true
 	nearby := append(r.view.ListNearby(r.key, r.group), r.view.Self)
 	for _, member := range nearby {
-		if !r.group.Contains(member.Position()) {
+		if !r.group.Contains(member.Position()) && !r.hasRelayedMiss(member) {
 			r.send(member)
 		}
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	// forwards otherwise. Forwarding always saves the entry node's uplink, but costs signatures and a hop;
 	// choose it for an entry node on a slow link. See journal/decisions/write-path.md.
 	WritePath WritePath `toml:"write_path"`
+	// AlwaysRelayMisses has another member collect the answers for a missing key, even in a small network or with connections to all.
+	AlwaysRelayMisses bool `toml:"always_relay_misses"`
 	// StepBytes is the most data that a joining node copies before it takes the copied keys over.
 	// By default a step is 1/32 to 1/4 of its range. A value above the node's capacity activates it at one instant, which saves gossip
 	// and delays all pruning until the copy ends; use it only to measure that. See journal/decisions/take-over.md.

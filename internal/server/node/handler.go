@@ -60,6 +60,10 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, n.replication.HandleGatherPart)
 	case wire.MethodRead:
 		return wire.Handle(request, n.replication.HandleRead)
+	case wire.MethodCollectMisses:
+		return wire.Handle(request, n.replication.HandleCollectMisses)
+	case wire.MethodSignMiss:
+		return wire.Handle(request, n.replication.HandleSignMiss)
 	case wire.MethodReadFirstPart:
 		return wire.Handle(request, n.replication.HandleReadFirstPart)
 	case wire.MethodReadPart:

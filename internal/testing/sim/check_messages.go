@@ -57,7 +57,21 @@ func (s *simulation) observeSend(packet *simnet.Packet) {
 		if read, err := wire.Decode[wire.Read](request); err == nil {
 			s.checkAbsentVote(sender, read.Key, deliveredAt)
 		}
+	case isSignedAbsentVote(request, packet.Message):
+		if query, err := wire.Decode[wire.MissQuery](request); err == nil {
+			s.counts["signed absent votes"]++
+			s.checkAbsentVote(sender, query.Key, deliveredAt)
+		}
 	}
+}
+
+// isSignedAbsentVote reports whether request is of wire.MethodSignMiss, and reply an absent vote.
+func isSignedAbsentVote(request, reply transport.Message) bool {
+	if wire.Method(request.Kind) != wire.MethodSignMiss || wire.Status(reply.Kind) != wire.StatusOK {
+		return false
+	}
+	miss, err := wire.Decode[wire.SignedMiss](reply)
+	return err == nil && miss.Status == wire.StatusAbsent
 }
 
 func (s *simulation) observeChallenge(pruner *member, packet *simnet.Packet) {
@@ -84,7 +98,7 @@ func (s *simulation) observeDelivery(packet *simnet.Packet) {
 	method, sender, receiver := getMethod(packet), s.membersByKey[packet.From], s.membersByKey[packet.To]
 	switch {
 	case packet.Request == nil:
-		if method == wire.MethodWrite || method == wire.MethodChallenge || method == wire.MethodRead {
+		if method == wire.MethodWrite || method == wire.MethodChallenge || method == wire.MethodRead || method == wire.MethodSignMiss {
 			s.deliveryTimes[packet] = s.scheduler.Now()
 		}
 	case method == wire.MethodSummarize:

@@ -57,6 +57,8 @@ func findClaimedKeys(request, reply transport.Message) record.RangeSet {
 		return decodeKeys(request, func(header *wire.Write) []record.Range { return []record.Range{record.Span(header.Key)} })
 	case method == wire.MethodRead && status == wire.StatusAbsent:
 		return decodeKeys(request, func(header *wire.Read) []record.Range { return []record.Range{record.Span(header.Key)} })
+	case isSignedAbsentVote(request, reply):
+		return decodeKeys(request, func(header *wire.MissQuery) []record.Range { return []record.Range{record.Span(header.Key)} })
 	case method == wire.MethodSummarize && status == wire.StatusOK:
 		return decodeKeys(request, func(header *wire.Summarize) (keys []record.Range) {
 			for _, query := range header.Queries {
@@ -161,7 +163,7 @@ func (s *simulation) forgeBytes(_ *member, _ transport.Class, request transport.
 }
 
 // denyRecords votes every key absent, and claims to be complete with an empty store, and to have a checkpoint of every eviction.
-func (s *simulation) denyRecords(_ *member, _ transport.Class, request transport.Message, _ func() transport.Message) (transport.Message, bool) {
+func (s *simulation) denyRecords(denier *member, _ transport.Class, request transport.Message, _ func() transport.Message) (transport.Message, bool) {
 	if summarize, err := wire.Decode[wire.Summarize](request); wire.Method(request.Kind) == wire.MethodSummarize && err == nil {
 		var reply wire.SummarizeReply
 		for range summarize.Queries {
@@ -177,7 +179,15 @@ func (s *simulation) denyRecords(_ *member, _ transport.Class, request transport
 		}
 		return wire.Encode(wire.StatusOK, &wire.VerifiedCheckpoints{Coverage: cellreport.CoverageList{coverage}}), true
 	}
+	if query, err := wire.Decode[wire.MissQuery](request); wire.Method(request.Kind) == wire.MethodSignMiss && err == nil {
+		return wire.Encode(wire.StatusOK, new(s.signMiss(denier, query, wire.StatusAbsent))), true
+	}
 	return wire.StatusAbsent.NewReply(), wire.Method(request.Kind) == wire.MethodRead
+}
+
+func (s *simulation) signMiss(signer *member, query *wire.MissQuery, status wire.Status) wire.SignedMiss {
+	signature := signer.key.Sign(query.BuildMessage(s.authority.Public(), status))
+	return wire.SignedMiss{Signer: signer.certificate.Position, Status: status, Signature: signature}
 }
 
 // forgeEvictions tells the sender of each heartbeat or gossip message that the members in it were evicted, on m's vote alone.

@@ -45,6 +45,7 @@ var methodNames = map[wire.Method]string{
 	wire.MethodPing: "ping", wire.MethodHeartbeat: "heartbeat", wire.MethodGossip: "gossip", wire.MethodCompareMembers: "compare-members",
 	wire.MethodEvict: "evict", wire.MethodWrite: "write", wire.MethodRead: "read", wire.MethodSummarize: "summarize", wire.MethodList: "list",
 	wire.MethodFetch: "fetch", wire.MethodPush: "push", wire.MethodChallenge: "challenge", wire.MethodQueryProver: "query-prover", wire.MethodHintRepair: "hint-repair",
+	wire.MethodCollectMisses: "collect-misses", wire.MethodSignMiss: "sign-miss",
 	wire.MethodCompareTombstones: "compare-tombstones", wire.MethodExcludeLeases: "exclude-leases",
 }
 

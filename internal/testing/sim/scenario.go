@@ -122,6 +122,7 @@ func (s *simulation) drawTuning() {
 	s.tuning.Replication.StepBytes = drawOne[int64](s, 0, 0, 1000)
 	s.tuning.Replication.CacheBytes = drawOne(s, 0, -1, -1, -1)
 	s.tuning.Replication.WritePath = drawOne(s, "", "", "", "", replication.WritePathForward)
+	s.tuning.Replication.AlwaysRelayMisses = s.tuning.Replication.WritePath == replication.WritePathForward
 	s.tuning.Replication.PartBytes = drawOne(s, 0, 48, 1024)
 	s.tuning.Prune.BatchCount = drawOne(s, 0, 0, 2)
 	s.tuning.Prune.ChallengeAll = s.drawChance(0.1)
