@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -134,5 +135,21 @@ func TestMemberSignsOnlyItsOwnMiss(t *testing.T) {
 		}
 		f.expireLease(f.nearest[0])
 		requireStatus(f.nearest[0], wire.StatusNotHeld)
+	})
+}
+
+func TestMissWithDistantHolderIsNotSigned(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "pending listing", 20, func(f *guardFixture) {
+		voter, pruner, key := f.nearest[0], f.getFarthest(), f.createRecordInGroup().Key
+		query := wire.Encode(wire.MethodSignMiss, &wire.MissQuery{Key: key, Group: f.computeGroupID()})
+		decodeReply[wire.SignedMiss](f, f.callHandler(pruner, voter, query))
+		f.dropAllRequests(wire.MethodList)
+		f.callHandler(pruner, voter, wire.EncodeList(wire.MethodQueryProver, wire.QueryProver{Range: record.Span(key), IsBlocked: true}))
+		direct := f.callHandler(pruner, voter, f.buildRead(key))
+		f.require(wire.Status(direct.Kind) == wire.StatusAbsent && len(direct.Body) > 0,
+			"read has status %q and %d bytes, expected an absent vote that names a holder", wire.Status(direct.Kind), len(direct.Body))
+		status := wire.Status(f.callHandler(pruner, voter, query).Kind)
+		f.require(status == wire.StatusRefused, "reply has status %q, expected a refusal", status)
 	})
 }
