@@ -41,7 +41,7 @@ func init() {
 		{"polls reserve nothing", detectByTest("protocol/membership", "TestConcurrentEvictionsDoNotSplitTheSigners"), []edit{
 			{"protocol/membership/eviction.go", "now.Add(reservationTimeout)", "now"},
 		}},
-		{"failed polls keep their reservations", detectByTest("protocol/membership", "TestConcurrentEvictionsDoNotSplitTheSigners"), []edit{
+		{"failed polls keep their reservations", detectByTest("protocol/membership", "TestCanceledPollReleasesItsReservation"), []edit{
 			{"protocol/membership/eviction.go", "s.leases.reservations.Cancel(collectorKey, request.Position)", ""},
 		}},
 	})

@@ -103,6 +103,35 @@ func TestConcurrentEvictionsDoNotSplitTheSigners(t *testing.T) {
 	}
 }
 
+func TestCanceledPollReleasesItsReservation(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	n.scheduler.RunFor(5 * time.Second)
+	n.processes[0].Crash()
+	n.processes[1].Crash()
+	n.links.Intercept = func(packet *simnet.Packet) {
+		packet.IsDropped = packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodEvict
+	}
+	n.scheduler.RunFor(20 * time.Second)
+	var grants []bool
+	n.processes[4].Go(func() {
+		signer := n.services[4]
+		signer.leases.reservations = nil // Those of its own polls.
+		for _, step := range []struct {
+			subject    int
+			isCanceled bool
+		}{{0, false}, {1, false}, {0, true}, {1, false}} {
+			member := signer.GetStanding().GetMember(n.certificates[step.subject].Position)
+			request := wire.Evict{Position: member.Position(), Incarnation: member.Incarnation, IsPoll: true, IsCanceled: step.isCanceled}
+			subject, _ := signer.decideEviction(n.keys[2+step.subject], &request)
+			grants = append(grants, subject != nil)
+		}
+	})
+	n.scheduler.RunFor(time.Second)
+	if expected := []bool{true, false, false, true}; !slices.Equal(grants, expected) {
+		t.Errorf("the polls were granted as %v, expected %v", grants, expected)
+	}
+}
+
 // evictFirstMembers gives the other members evictions of the first count, whose signers have left since, so that no votes verify.
 func (n *testNetwork) evictFirstMembers(count int) {
 	for _, service := range n.services[count:] {
