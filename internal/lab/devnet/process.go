@@ -41,7 +41,7 @@ const (
 	maxThreadedNodesPerCore = 24
 	// crowdedNiceValue keeps clients on the same machine, such as a load generator, from queueing behind thousands of threads.
 	crowdedNiceValue = 10
-	// Crowded nodes share half of the memory, because each would take over 100 MiB under load. Below minMemoryLimitBytes they would only collect garbage.
+	// Crowded nodes share two thirds of the memory, because each would take over 100 MiB under load. Below minMemoryLimitBytes they would only collect garbage.
 	minMemoryLimitBytes = 48 << 20
 )
 
@@ -84,7 +84,7 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry, flags ...string)
 		if nodeCount > maxThreadedNodesPerCore*runtime.NumCPU() {
 			threadCount = 1
 		}
-		memoryLimit = strconv.FormatUint(max(memory.Total/2/uint64(nodeCount), minMemoryLimitBytes), 10)
+		memoryLimit = strconv.FormatUint(max(memory.Total*2/3/uint64(nodeCount), minMemoryLimitBytes), 10)
 	}
 	// Heap sampling costs memory, and a node without a profiler has none. Another GODEBUG in the environment turns it on.
 	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GOMEMLIMIT=" + memoryLimit, "GODEBUG=memprofilerate=0"}, os.Environ()...)
