@@ -60,6 +60,38 @@ The profile is flat: the transport, the Go scheduler and its monitor thread take
 [plain-runtime.md](plain-runtime.md) had removed the raw calls, because they gain nothing at peak load, where no process sleeps. The two faults that it names came from raw reads of files, which stay out.
 A non-blocking socket never waits, and a transfer of over 16 KiB still makes an ordinary call, so that the monitor thread can preempt and poll.
 
+## Results
+
+1,000 nodes with 1 million records. The first two runs had extra counters, and were stopped before their final verification.
+
+| Build; seconds of churn | Cores | Read p99; with missing keys, ms | Failed audits | Start, s | CPU-s that the host withheld |
+| --- | --- | --- | --- | --- | --- |
+| With the first six changes; 200 | 25.5 | 86; 122 | 35% | 51 | 101 |
+| All but that of the round trips; 175 | 21.7 | 49; 74 | 15% | 54 | 38 |
+| d5e91e9, with all; 360 | **Collapsed** | | | | **8,896** |
+
+In the first run the convoy lasted from the second minute on. In the second, at most 35 threads waited for the disk in a sample. The faster start is that of the founders' clean first start.
+
+**The third run collapsed, and was killed without a report.** Its host withheld 10 cores on average, its upload took over twice as long, and the disk needed 4 ms per write from the first sample on, against 0.2.
+After 140 s, at most 30 nodes reported within a second that they vote. The disk then did 1,000 writes a second, and user time was 22 cores, with 5 of system time. No repeat separates the host from the commits in between.
+
+That user time suggests the collector. Under the devnet's limit of 64 MiB, a healthy node collected every 8.5 s, after 11 MB, so an overload that adds 10 MB of live heap leaves it no headroom.
+Crowded nodes now share two thirds of the memory, not half. **That was not measured by itself.**
+
+`GOMEMLIMIT=64MiB fenwick bench events --seed 1 --rounds 2 --idle 40s` at d5e91e9, on 10 busy cores. **The targets of 6 CPU-seconds are missed, and only an eviction meets that of 6,000 calls.**
+
+| 400 nodes | Join | Eviction | Return |
+| --- | --- | --- | --- |
+| CPU-seconds | 11.4 | 6.6 | 9.5 |
+| Calls | 9,896 | 5,630 | 9,384 |
+| Summaries; gossip | 3,264; 3,002 | 2,234; 1,266 | 3,121; 2,974 |
+| Challenges; probes; pings | 1,680; 0; 711 | 0; 995; 0 | 1,670; 39; 857 |
+
+An idle node took 0.13% of a core and 25.8 MiB. The idle cost of 1,000 nodes was not measured again.
+
+In the second run a node made 26 calls a second: 6.2 summaries, 3.8 writes, 3.5 heartbeats, 3.2 gossip messages, 2.6 probes and 2.6 reads are the largest parts. Its 1.8 handshakes took about 4 cores in all, by estimate.
+A start has 225,000 handshakes, and each process verifies 3,000 signatures of the founders.
+
 ## `--churn 0.3`
 
 **The unconverged nodes wait for the authority.** 200 nodes at `--churn 0.4` left 25 with a possible-loss alarm, in 5 places. In each, at least 5 of the nearest members had been killed within a minute: 2 or 3 destroyed, and the others restarted.
@@ -68,7 +100,7 @@ At `--churn 0.3`, 6% of the nodes are down and not yet evicted, which by estimat
 The benchmark waited for its timeout, and now ends with the alarm's text.
 
 **The evicted member had most likely been paused for too long.** The benchmark waited until a stopped process was reported as such, which takes seconds behind a slow sync, and only then began the pause of up to 8 scaled minutes.
-One pause took 11.4, against a departure timeout of 10. A pause is now timed from its signal. On 250 nodes at `--churn 0.3` the longest then took 7.8, and no process that had held a lease was evicted.
+One pause took 11.4, against a departure timeout of 10. A pause is now timed from its signal. On 250 nodes at `--churn 0.3` the longest then took 7.8, and no process that had held a lease was evicted. The surplus was gone 8.3 scaled minutes after the faults, and the nodes then used 1.9 cores. That run also ended with a possible-loss alarm.
 
 ## What failed, and what was not built
 
