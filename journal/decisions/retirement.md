@@ -41,12 +41,15 @@ The model assumes that a snapshot reaches the group before the next is planned. 
 
 - One cell that stays incomplete delays retirement everywhere. It already has a critical alarm, and `--force` passes it.
 - Each snapshot makes every node compare its cells once, and write their checkpoints.
-- A newcomer's first record is refused as retired. It fetches the snapshot, polls its panel and returns at the floor, so it is suspect like any returner.
+- A newcomer's first record is refused as retired. It fetches the snapshot, polls its panel and returns at the floor. Its disk has no earlier tenure, so it is unverified, but not suspect.
 - The tombstone archive is gone, so a network whose snapshots are overdue grows by 2 kB of memory per departure, and no longer by 24 bytes.
 - A recovery still lists every certificate. A retired member may have returned since the last snapshot, and only the lost tables knew.
 - [The revival of forgotten members](../bugs/outdated-view.md) and [returners that skip the join](../bugs/returners-with-forgotten-signers.md) end with the second snapshot. Before it, no node has the evidence.
 
 ## Results
+
+Of 1,000 random seeds, 16 needed the authority in a fresh network, 45 with old departures and snapshots, and 42 with old departures alone. Letting a member's history account for the marker gave 44, and was not built.
+Two aged seeds found a deadlock: an evicted member with an empty disk returned below the floor, and was refused. `table.confirmRetirement` now covers it.
 
 `test/faults/turnover.toml` ran once on 100 processes and 32 rings, with 20 writes and 100 reads a second and 5 nodes paused at a time. 75 founders were destroyed or left, and 4 snapshots retired 45 departures without `--force`.
 No node had an alarm, and 2,000 unwritten keys got 404, at three points: after the turnover, 7 s after 33 nodes had returned from a minute's outage, and after a clean restart of all.
