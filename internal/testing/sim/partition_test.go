@@ -4,12 +4,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 const panelSize = 16
@@ -88,7 +90,7 @@ func (s *simulation) separateMembers(indexes []int) {
 // No voting member may be evicted in the view of the first one.
 func (s *simulation) writeAndReadAcrossPartition() {
 	for _, m := range s.selectMembers((*member).isVoting) {
-		if (&guardFixture{simulation: s}).getKnownState(s.members[0], m) == identity.StateDeparted {
+		if state := (&guardFixture{simulation: s}).getKnownState(s.members[0], m); state == identity.StateDeparted || state == "" && s.snapshotFloor > 0 {
 			s.fail(checkScript, "%v votes, although it is evicted on the other side", m)
 		}
 	}
@@ -107,9 +109,12 @@ func TestJoinsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
 	runPlan(t, "one wave and a restart", 1, (*simulation).growUntilSplit, oneSidedGrowth{waveSize: 12, shouldRestart: true})
 }
 
+// supporterEviction is what the majority does after the evictions.
+type supporterEviction struct{ shouldRestart, shouldRetire bool }
+
 // evictSupporters cuts off 12 of 28 founders. Five of one close group have the other 11 in their panels, which is a lease without any leased grant.
 // The remaining 7 have no lease and are evicted, so that members of the majority replace them in the panels of the five.
-func (s *simulation) evictSupporters(shouldRestart bool) {
+func (s *simulation) evictSupporters(plan supporterEviction) {
 	stale, ring := []int{1, 2, 3, 4, 5, 9, 12, 15, 18, 20, 23, 25}, placement.SpreadPositions(28)
 	for index := range ring {
 		if slices.Contains(stale[:writeQuorum], index) {
@@ -121,8 +126,15 @@ func (s *simulation) evictSupporters(shouldRestart bool) {
 	s.startNetworkAt(ring, time.Minute)
 	s.sleep(2 * s.networkFile.LeaseDuration())
 	s.separateMembers(stale)
-	if s.sleep(2 * s.networkFile.DepartureTimeout()); shouldRestart {
+	if s.sleep(2 * s.networkFile.DepartureTimeout()); plan.shouldRestart {
 		s.restartMembers(s.selectMembers(func(m *member) bool { return !slices.Contains(stale, m.index) }))
+	}
+	for round := 0; plan.shouldRetire && round < 3; round++ {
+		s.forceSnapshot(s.members[0])
+		s.sleep(3 * s.networkFile.DepartureTimeout())
+	}
+	if plan.shouldRetire && s.members[0].knows(s.members[stale[writeQuorum]]) {
+		s.fail(checkScript, "%v has not retired the evicted supporters", s.members[0])
 	}
 	s.sleep(3 * s.networkFile.DepartureTimeout())
 	s.writeAndReadAcrossPartition()
@@ -130,6 +142,18 @@ func (s *simulation) evictSupporters(shouldRestart bool) {
 
 func TestEvictionsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
 	t.Parallel()
-	runPlan(t, "no restart", 1, (*simulation).evictSupporters, false)
-	runPlan(t, "restart", 1, (*simulation).evictSupporters, true)
+	runPlan(t, "no restart", 1, (*simulation).evictSupporters, supporterEviction{})
+	runPlan(t, "restart", 1, (*simulation).evictSupporters, supporterEviction{shouldRestart: true})
+}
+
+func TestKnownBugRetirementDuringPartitionSplitsTheNetwork(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	result := runScript(1, Options{}, func(s *simulation) { s.evictSupporters(supporterEviction{shouldRetire: true}) })
+	if violation := result.Violation; violation != nil && !strings.Contains(violation.Error(), "evicted on the other side") {
+		t.Fatal(violation)
+	} else if violation != nil {
+		symptom = violation
+	}
+	knownbug.Expect(t, "retirement-forgets-replaced-members", symptom)
 }

@@ -38,6 +38,19 @@ func (f *guardFixture) retireDepartures(departed ...*member) {
 	}
 }
 
+// forceSnapshot does what "fenwick network snapshot --force" does.
+func (s *simulation) forceSnapshot(entry *member) {
+	s.callThrough(entry, func(*member, *trackedRecord) {
+		draft, err := entry.run.node.PrepareSnapshot()
+		if err == nil {
+			err = entry.run.node.PublishStatements([]identity.Statement{s.signDraft(draft)})
+		}
+		if err != nil {
+			s.fail(checkScript, "%v cannot publish a snapshot: %v", entry, err)
+		}
+	}, nil)
+}
+
 func (f *guardFixture) prepareDraft() (draft api.SnapshotDraft) {
 	var err error
 	f.callThrough(f.getFarthest(), func(entry *member, _ *trackedRecord) { draft, err = entry.run.node.PrepareSnapshot() }, nil)
