@@ -28,3 +28,14 @@ Revocations keep the upload token, because the authority's signature already aut
 
 **Directory indexes.** PDFs are sent as attachments, because a browser's viewer runs their scripts. An index was cached as immutable, which is wrong once it can mark an entry as unavailable.
 A version parameter on its links would have bypassed copies cached earlier, but programs that copy trees expect plain links.
+
+## Flags of the rclone command at 7316e22
+
+| Without | rclone 1.60 |
+| --- | --- |
+| `--http-no-head` | Silently omits each file whose `HEAD` fails, as after 20 s of a busy gateway |
+| The cutoff | Takes a connection that breaks within 100 KiB for the end of a file |
+| `--ignore-times`, which copies every file again | Keeps an existing file whatever its bytes |
+| A new `--backup-dir` for each run | Deletes an existing file if its transfer fails, or replaces its backup with a partial file |
+| `--no-unicode-normalization` | Silently omits a name that differs from a sibling's only in normalization |
+| That `--local-encoding` (omit it on Windows) | Silently renames or merges names with `‛` (U+201B) or control pictures such as `␍` |

@@ -37,3 +37,11 @@ Read latency alone is too slow a signal here: a node sees 42 reads a second, and
 - **No garbage collection at all** (`GOGC=3000`) changed little once the buffers were pooled.
 
 [run-queue-limit.md](run-queue-limit.md) has the design that replaced the yields.
+
+## Weights and thresholds at 7316e22
+
+The weights are 16 for repair, 4 for hand-off, 0.5 for rewrites and the scrub, and 2 for audits, rising to 16 as the disk goes from half full to full.
+A peer with 12 jobs waiting gets "busy". No job holds a slot while it waits for a peer. On x86, jobs hash 16 records at a time with AVX-512, and otherwise 2 with the SHA instructions.
+
+Their byte rate falls, to no less than 24 MiB/s, while over 2% of the node's reads are slow: above both 4 times the idle latency and twice that latency plus 20 ms,
+not counting the disk's time for 8 MiB of a running proof. A node that serves no reads has two slots and no rate limit.

@@ -79,3 +79,24 @@ Half of the comparisons were of complete cells, to resolve a former holder. Not 
 - A node whose own link delays pings by over 60 ms also counts as congested. Its complete cells are then compared one at a time, and its small audits are spaced.
 - With 200 blocked cells, each is tried every 40 s until one succeeds.
 - The simulator never interleaves two changes of a view, so `internal/membership/publish_test.go` does that with goroutines.
+
+## Delays under congestion at 7316e22
+
+Reads, writes, transfers and large audits do not depend on it.
+
+| Work | Without congestion | With congestion |
+| --- | --- | --- |
+| Comparisons at a time | 512 | 64. Those of complete cells wait up to a minute. |
+| Queries to one member | Share a request | Wait a further *c*, up to 0.5 s |
+| Pings of a silent peer | After 50 ms to 4 s | Up to 20 s later |
+| Heartbeats without a lease | Wait a heartbeat interval | A further 8*c*, up to 20 s |
+| An attempt to evict | Within a quarter of a departure timeout | Up to a further 256*c* |
+| Relays of member records | 150 ms apart | A further 8*c*, up to 2 s |
+| The periodic check | On time | Waits 2,048*c*, up to 4 minutes |
+| [Health probes](../../docs/health.md) per round | Up to 128 | 8 |
+| Table exchanges | With each member that differs | One per 4*c* |
+| [Small audits](../../docs/pruning.md) at a time | Up to 256 MiB | 2 |
+
+The same work yields while most small writes and queries take over 0.5 s, because pings miss slow syncs.
+All nodes react to a change before they can measure its congestion, so a node also limits the members with an unanswered query: at first to one per 1.25 s of a lease.
+Retries of audits and health probes share one **retry budget** of 5 calls a second, after a burst of 512.

@@ -38,3 +38,16 @@ A newcomer inherits the deferral of the member that it displaces. At first the e
 
 3,600 random simulator runs that begin with an evicted member passed, 2,400 before and 1,200 after the join was rewritten. The scenario `deferred-repair` passed once on 1 ring and once on 32.
 The checker excuses a deferred range under P7 on the node's own word, and only in that scenario. The simulator checks that the node gives no vote there.
+
+## Conditions that end a deferral at 7316e22
+
+The successor polls the group when it changes and once per lease, and copies before the deadline if:
+
+- under 6 other members are complete, copying or silent;
+- the evicted member is revoked, or has returned with under half of the cell;
+- a pruner pushes records there, or a vote is needed from a suspended cell;
+- it lacks at most 1/16 of the cell, or has missed writes that no report names;
+- it deferred for a newcomer that is too small, full, unreachable, or silent for a departure timeout.
+
+A silent member may only be paused, so it ends no deferral until its eviction. If under 6 holders answer, the successor copies **provisionally**, and stops within 1/16 of the cell once they do.
+It does so if most silences that it saw lately ended in evictions, if under 4 holders answer, or after a departure timeout.

@@ -33,3 +33,21 @@ The write was acknowledged by 5 others. Each node has [since asked 2 members](..
 ## Result
 
 Idle traffic fell from 10.9 kB/s per node among 300 to 1.6 kB/s among 1,000, one run each. [many-neighbors.md](many-neighbors.md) has the CPU time, which was measured only together with other changes.
+
+## Schedule of heartbeats and comparisons at 7316e22
+
+### Membership
+
+- A round of heartbeats goes to 6 of the panel in rotation, and to the silent members. If one of the 6 refuses or is late, it is repeated with all 16.
+- A node acts at once on a change within 21 active members of itself, and on others within 8 s at 40,000 members.
+- Once per lease, a node saves its table. It also offers it to 4 evicted members and to its silent bootstrap peers, and sends 4 revoked members their revocations. So one known address ends a partition.
+- A step of a join is 1/32 of the range up to 5,000 members, 1/4 at 40,000, and at most 32 GiB. The pieces of which the node lacks least come first.
+
+| Occasion | Comparison |
+| --- | --- |
+| A start | After up to 5 rounds of heartbeats, if those can confirm a clean start. While a whole network starts, 2 rings at a time. |
+| A change of the group | Within 2 s, and once per lease while a former holder remains. It first asks a **sample** of 4 complete members that are no entrants, chosen so that cells share requests. |
+| A missed write | When the entry node reports it |
+| The periodic check | Each changed cell, or every cell after a pause, with the next 2 complete members on the ring. A node that finds a difference compares with the group, and tells those that differ. |
+| An undecided cell | With a backoff of up to 20 minutes, which any change of an awaited member ends |
+| A damaged record | Found by a read, a proof or the scrub (at most 4 MiB per 5 s), and replaced with a backoff of up to a lease |

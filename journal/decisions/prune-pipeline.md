@@ -83,3 +83,49 @@ Skipped passes first did not count as failed audits. A cluster test that waits f
 
 A batch still costs the pruner 3 fsyncs (intent, outcome, tombstones), which concurrent audits share, and a prover at most one. By arithmetic that is 3% of a full batch's disk time.
 Leaving out the outcome's fsync would turn confirmed deletions into unconfirmed ones after a power loss.
+
+## Schedule of audits at 7316e22
+
+Times are for a proof lifetime of 1 minute, and scale with it.
+
+### The pruner
+
+The scheduler goes round-robin across the cells with surplus. The first pass over a large cell starts at a random key, so restarts starve no record.
+The queries and small challenges that are due for a member within 2 ms share one request, with up to 8 MiB of records.
+
+Before an audit the pruner **surveys** the group: each member reports whether it would prove, and its queue, read speed and fsync time.
+
+- An audit starts if 6 members and the pruner could begin within 19 s, and their fsyncs fit the proof lifetime. A cell runs up to 4 audits, and a node 32.
+- A batch is what those disks read in 7.5 s, up to 256 MiB and 8,192 consecutive keys. It starts at a quarter of that, doubles after a deletion, and halves after a failure.
+- The 6 members that expect to finish soonest are challenged. The seventh replaces one that fails, stalls, lacks a record or would take 1.5 times as long.
+  A returning node and a slow disk thus prove only where that helps. Members hold further queries until their estimates change.
+
+A **small audit**, of up to 8 MiB, skips the survey if round trips take under 10 ms, fsyncs are fast and its cell is not failing.
+
+- All start together, once the view has been stable for 150 ms or after 1 s, up to 2.7 s of reads and 256 MiB. Under [congestion](../../docs/timing.md#congestion), 2 run.
+- Every pruner of a cell leaves out the same member, so one read serves them all. That member is added if the sixth proof is late.
+- Proofs wait up to 0.5 s for others, to share their fsyncs. Holes are punched after the last audit, or after 7.5 s.
+
+A displaced node computes its own digests while it hands off records of 16 KiB or more, so it reads them once. That audit's nonce stays in memory, and is sent with one audit only.
+
+### The prover
+
+A node reads for one challenge at a time, in order of arrival, or for two above 400 MB/s. Each read also serves the challenges that were waiting for the same records when it began.
+The scattered records of all waiting small audits, mostly recent uploads, are read together.
+Challenges of up to 8 MiB have a second queue. After each 8 MiB, other background work gets [its share](../../docs/architecture.md#background-work) of the disk.
+A small audit waits up to 100 ms for another write to replace its [disk probe](../../docs/disk-checks.md).
+
+A prover answers "busy" if it could not start within 37 s or finish by the pruner's deadline, or if the same pruner has a third of that queued.
+
+### Blocked surplus
+
+After a failed audit, each batch of the cell starts with an **inventory**: the members look its keys up in their indexes. Only keys with 6 holders are challenged.
+If one of the first 6 replies lacks a key, the seventh is awaited for 7.5 s, and at least 2 s.
+The others are pushed to the members that lack them and have room, until they have 6 holders. A member that is fetching the cell itself gets no push for 8 passes; a deferred one gets it at once.
+A pass without progress backs off, for up to 15 s.
+
+A damaged copy is not pushed. Once 6 members have the record, the pruner reads it from the network to verify their proofs, which needs no disk space.
+
+A cell **waits**, for up to 4 minutes, if 2 members are stalled or refuse, or if no member has room for what it lacks. The pruner then keeps one request open with each such member, for all of its cells.
+The member replies once it can serve one of them, or after 15 s. No record is read meanwhile.
+`fenwick status` names each blocked cell, the members responsible and the reason.

@@ -92,3 +92,8 @@ and each then joins again. One run of three networks per row; a network has 60 n
 The first change is kept: the simulator's step counts are identical, and view builds fell from 15% of a profile to under 3%. The second was dropped.
 In the profile after the first change, the comparisons of joins took 24% and the answers to comparisons 24%. Most of both was the merging of long lists of former holders.
 [congestion.md](congestion.md) has the causes and their fixes.
+
+## Choice of positions at 7316e22
+
+The protocol is correct for any positions, and the authority chooses them for balance. Founders are evenly spaced, in a different order on each ring.
+A newcomer goes in the middle of a wide gap in a sparse neighbourhood, away from its neighbours on other rings and from its [failure domain](../../docs/failure-domains.md). A member evicted in the last 7 days counts as present: if a newcomer took its gaps and it returned, the two would be neighbours on most rings.

@@ -170,3 +170,7 @@ When the filesystem or the user's quota runs out of blocks, inodes or metadata s
 and refuses records until they are restored. It also keeps 32 spare descriptors that sockets cannot take.
 
 `tombstones` is rewritten when over half is obsolete, and `footers-1` when it lacks 16 footers and 1/16 of all.
+
+## Budget of rewrites at 7316e22
+
+Rewrites aim at one seek per 4 MiB, within a budget of 1.85 bytes written per byte stored. They yield to other work for up to 30 minutes, and use at most half of the free space.

@@ -197,3 +197,29 @@ The ceilings do not apply with `-sim.fault`. A **forged claim** is a receipt, ab
 A seed takes about 0.3 CPU seconds on one ring and [2.5 on 32](simulator-speed.md).
 `campaign.sh run` prints each failure at once, then the totals of faults, checks and exemptions, the count passed and the failed seeds. `LOG=FILE` keeps the whole output.
 An unchanged `sum of trace hashes` shows that a change of the code leaves those seeds as they were.
+
+## Reasons for the exemptions at 7316e22
+
+| Check | Case | Reason |
+| --- | --- | --- |
+| `write-quorum`, `catch-up`, `not-found` | A member forged a claim about that key. | A liar can pass any test, and then discard the record. |
+| `logged-first` | A node discards a duplicate whose other copy a fault has destroyed. | A file can be lost just after its last check. |
+| `convergence` | A record that was never saved has only damaged copies. | Nobody can supply it, and P4 forbids its deletion. |
+| `convergence` | It takes up to 2 minutes, where 30 scaled minutes are less. | Request timeouts do not scale. |
+| `convergence` | A newcomer needs a new bootstrap peer, or lost members need a revocation. | Only an operator can supply those. |
+
+## Assertions of the checks at 7316e22
+
+| Check | Assertion |
+| --- | --- |
+| `write-quorum` (P1) | At an acknowledgement, 5 disks have a synced, intact copy. Copies lost during the write count. |
+| `durable-receipt` (P1), `possession` (P4) | So does every member that sends a receipt or a proof. |
+| `availability` (P2) | While faults affect at most 2 members, reads of saved records through the others succeed. Without faults, so do writes. |
+| `wrong-bytes`, `not-found` (P3) | Reads return the written bytes, and never "not found" after an acknowledgement. |
+| `proof-quorum`, `proof-age`, `exclusion` (P4) | Each deletion had genuine proofs from 6 of the logged group, was logged within the proof lifetime, and its pruner gave no receipt or proof meanwhile. |
+| `no-accusation` (P5) | During and after the faults, the network logs contradict no deletion, and name only members that have lost a part of their prune log or have reported a false head. |
+| `copy-count` (P4) | After a deletion, 6 disks have a copy. Copies destroyed after the challenge count. |
+| `logged-first`, `log-valid` (P5) | Each removal has its own synced log entry. Every synced log parses, and three per run are verified. |
+| `convergence` (P6) | Within 30 scaled minutes of the last fault, each record is on exactly its 7 members, leavers are empty, and the others vote and have no damaged copy. No file has a whole deleted record of 8 KiB or more. |
+| `catch-up` (P7) | After a start or a lapsed lease, a node has summaries from 3 peers before it votes, and never votes absent on a record saved earlier. |
+| `start`, `panic` | A node starts on any disk without I/O errors. No task panics or spins. |
