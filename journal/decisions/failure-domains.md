@@ -45,3 +45,17 @@ only for a gap that could still win, the scores and the radix sort reuse their b
 | 10,000 | 69-80 ms |
 | 10 | 64-79 ms |
 | 4, where most gaps are measured | 87-93 ms |
+
+## Keys that break the rule at dea3615
+
+The table has the share of keys that break the rule on 2 rings, after as many members were replaced as the network has
+(`go test ./internal/core/placement -v -run CompareDomainCounts -domain-members 40000`).
+
+| Equal domains | Members | All present | 8% evicted | Fullest member, to the mean |
+| --- | --- | --- | --- | --- |
+| 100 | 40,000 | 0 | 0 | 1.11 |
+| 10 | 40,000 | 0 | 0.0013% | 1.08 |
+| 5 | 4,000 | 0 | 1.9% | 1.19 |
+| 4 | 4,000 | 0.18% | 13% | 2.2 |
+
+No group had more than 4 members of one domain.

@@ -61,3 +61,11 @@ An announcement takes 480,000 requests, 12 for each member. An honest allowance 
 A member can list records in its own ranges, which its neighbours then fetch. A fetch could be sampled like a push, but
 refusing one would leave a comparison unfinished, and the record may be the last copy of a saved one.
 `TestKnownBugRepairSpreadsAModifiedNodesRecords` shows it. Sampling without refusing would at least name the member.
+
+## Steps of metering at dea3615
+
+1. A holder samples the records that a limited member writes or pushes, one for each 1/64 of the allowance. A forwarded write carries its uploader's signature.
+2. It asks the 14 nearest members about a sampled record. If one had it before, the sample is dropped. Otherwise its weight is divided by the number that have it from this uploader.
+3. It signs the sample, and sends it to the uploader's [panel](../../docs/protocol.md), which counts each holder for at most one allowance.
+4. Above 3.5 allowances, a majority of the panel signs an announcement. It spreads by gossip, and is valid with the signatures of over a third.
+5. For a day, every member refuses the node's new records and pushes, and `network status` marks it as refused. A holder also refuses it above 1.5 allowances of its own samples.
