@@ -168,3 +168,19 @@ The proportional set size divides the executable's pages among the processes; `i
 
 With `--gateway`, `entry_node_cores_used` and
 `entry_node_deletion_count` cover the listed nodes only.
+
+## Further details of the method at 99842dd
+
+| Scaled to fit one machine | Here | Target network | Consequence |
+| --- | --- | --- | --- |
+| `hour` | 1m | 1h | Leases last 5 s and proofs 2 s, against real seeks and round trips. The promised 30 minutes are 30 s. |
+| Data per node | 100 MB | 1.1 TB | Round trips and pauses decide the times, not bandwidth. |
+| `repair_delay_bytes` | 23 MB | 250 GB | The same delay of 4 scaled hours |
+| Uploads; reads per node and second | 0.01; 0.25 | 0.4; 2 | The stores grow by a fifth. |
+
+Garage has 12 nodes that grow to 16, 7 replicas and 20,000 records. It runs with an fsync of each block but not of its index, no compression, 8 resync workers and no tranquility.
+It acknowledges a write at 4 of 7, and checks no bytes before it deletes. Its rates are the best of 64 and 512 clients, and for reads also 2,048. Its deletion rate omits the fixed wait of about 610 s before the first deletion.
+
+- **CPU and disk figures** come from the kernel. The load generator shares the machine, and takes `generator_cores_used`. A large `generator_delay_p99_ms` means that it was short of CPU, or had 8,192 requests in flight.
+
+| Space not returned | A store may allocate its records' bytes plus 96 for each, and up to 80 for each in the footer cache. On top it gets 1 MiB or, if larger, 8 KiB per deleted record of 64 KiB or more. |

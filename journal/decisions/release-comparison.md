@@ -78,3 +78,74 @@ With [small audits](small-audits.md) and two hash lanes, `prune` makes 1.24 time
 | Read 4 MiB | 1,430 (1,410); 1,380 (1,360) | 1,130 (1,080); 1,080 (1,050) | 310 (274); 300 (254) | 55.3 (57.8); 65 (65.3) |
 
 Large uploads are up to 14% slower, and so are reads of 1 KiB through `http` by 15%. I profiled neither these nor the uploads' p99.
+
+## Figures of earlier code at 99842dd
+
+| `fenwick bench reclaim --baseline 3s` | aaa2532 | a6acd1e | Target |
+| --- | --- | --- | --- |
+| Seconds to reclaim | **6.4, 8.9, 14.3** | 29.1, 18.9, 14.1 | 5 |
+| Of those, hand-off, which is above 3 when the VM's disk writes slowly | 2.5, 5.1, 6.1 | 16.2, 6.7, 2.9 | |
+| Seconds with `--paused 0` | 14.0, 14.9, 6.9 | 17.7, 18.1, 16.1 | |
+| CPU seconds of the nodes | **111, 137, 170** | 357, 247, 195 | 110 |
+| Bytes read from the disk per byte freed | 2.9, 2.9, 2.9 | 7.2, 7.1, 7.1 | 3.5 |
+| Read p99, ms | 14, 16, 11 | 9, 8, 7 | 50 |
+| Upload p99, ms | **73, 302, 304** | 755, 401, 105 | 50 |
+
+| | Commit | Result | 42cce5c |
+| --- | --- | --- | --- |
+| `fenwick bench upload --interface http --no-scenarios --duration 5s --max-bytes 512MiB`: 4 KiB uploads per second; every run valid | 92fd9b4 | 32,300, 31,200, 29,000 | 26,000, 32,400, 31,500 |
+| The same for 256 KiB | | 1,187, 1,032, 1,010 | 1,363, 1,110, 1,029 |
+| `fenwick bench read --interface http --no-scenarios --records 20000`: 4 KiB reads per second; every run valid | 0fcc1fe | 195,000, 215,000, 220,000 | 169,000, 210,000, 223,000 |
+| The same for 256 KiB | | 30,500, 32,700, 32,200 | 31,400, 31,700, 31,800 |
+
+| `fenwick bench return` | 80 machines of 8 GB, each run | The same, `--impaired` | 20 of 4 GB, `--rings 1` | edc7aa7, 20 of 7.6 GB: void | Target |
+| --- | --- | --- | --- | --- | --- |
+| MB freed per second | 619, **554**, 704 | 388 | 146 | 35 | 610; 100 with one ring |
+| Minutes for 1.1 TB at that rate | 29.6, **33.1**, 26.0 | 47 | 126 | 520 | 30 |
+| Seconds from the start of the process | 12.9, 14.4, 11.5 | **20.3** | 27.9 | 214 | Impaired: 1.2 times |
+| MB that the returner had missed | 90, 95, 75 | 72 | 48 | | |
+| Read p99, ms | 671, 619, 646 | 679 | 692 | 2,682 | 1,000 |
+| The same up to 64 KiB | 418, 332, 410 | 438 | 354 | 505 | 500 |
+| Upload p99, ms | 1,191, 767, 1,224 | 1,116 | 1,157 | 6,351 | 1,500 |
+| Bytes written per byte freed, with sorts of uploads | 0.04, 0.17, 0.002 | 0.32 | 0.035 | | 0.1 with one ring |
+
+### Emulated on one machine
+
+Runs of c100874 alternated with edc7aa7 on a busy machine with 32 cores. Every run of edc7aa7 was void by read latency.
+
+| Command and figure | Result | edc7aa7 | Target |
+| --- | --- | --- | --- |
+| `return --rings 1`: MB freed per second | 113.5 (109.6) | 22.5 (19.4) | 100 |
+| MB read per seek | 4.28 (4.24) | 0.41 (0.39) | 4 |
+| Read p99; upload p99, ms | 694 (698); 1,154 (**1,650**) | 1,388 (1,443); 2,745 (3,868) | 1,000; 1,500 |
+| Bytes written per byte uploaded; per byte freed | 2.03; 0.003 | | 3; 0.1 |
+| `home --nodes 16 --node-size 400MB`: share of the link | 90% (**83.5**) | 34% (31) | 85% |
+| Read p99, ms | 744 (887) | 1,547 (1,864) | 1,000 |
+
+One valid `return --rings 1` of 1c66dc2 on the idle machine freed 127 MB/s at 4.77 MB per seek, with a p99 of 443 ms for reads and 895 for uploads.
+
+Two of the `home` runs were void because a store exceeded the space bound by up to 0.9 MB, probably through uploads in progress, for which the bound now allows.
+
+With `--uplink-mbit 20` (2b7743d, one run) no request failed, but the run is **void**: read p99 was 1,674 ms, and a client's 2 MB alone take 0.8 s of such a link.
+A large read takes 1.06 peer bytes per byte (target 1.2), and a large upload 1.05 from its entry node (target 2.5), on separate machines at 7765d7c.
+
+| ac722cf | 32 rings | edc7aa7 |
+| --- | --- | --- |
+| `starvation`: seconds to reclaim | **4.73** (5.08) | 4.13 (4.19) |
+| Its read p99; upload p99, ms | 23 (23); 61 (80) | 7.2 (7.2); 60 (67) |
+| `prune`: deletions per second | 705,000 (699,000) | 466,000 (451,000) |
+| Per CPU-second, with a target of 15,000 | 33,300 (31,500) | 26,900 (26,600) |
+
+`upload` and `read` ran with `--duration 1s --no-scenarios --records 20000`: 4 KiB at ac722cf, and the other sizes at f363feb with `--max-bytes 300MB`. In brackets is the ratio to edc7aa7, which should be at least 0.9.
+**Upload p99 through `http` is 1.2 to 1.8 times that of edc7aa7.** [The journal](release-comparison.md) has the worst runs, the latencies, `deep`, and the known causes.
+
+| Per second | `http` | `client` | `cli` |
+| --- | --- | --- | --- |
+| Upload 1 KiB | 35,700 [0.92] | 32,000 [1.02] | 17,800 [**0.89**] |
+| Upload 4 KiB | 31,300 [1.02] | 28,900 [1.00] | 16,300 [0.94] |
+| Upload 256 KiB | 907 [**0.89**] | 915 [**0.86**] | 894 [0.96] |
+| Upload 4 MiB | 59.2 [**0.86**] | 60.1 [0.92] | 53.5 [**0.89**] |
+| Read 1 KiB | 178,000 [**0.85**] | 93,200 [0.90] | 1,350 [1.01] |
+| Read 4 KiB | 171,000 [0.95] | 92,500 [0.98] | 1,310 [0.99] |
+| Read 256 KiB | 30,300 [0.98] | 17,200 [0.98] | 1,100 [0.93] |
+| Read 4 MiB | 1,380 [0.97] | 1,080 [0.96] | 300 [0.97] |
