@@ -225,6 +225,7 @@ func newRevokeCommand() *cobra.Command {
 		}
 		issuer.SetForced(*isForced)
 		issuer.SetSurvey(func() (api.NetworkStatus, error) { return gateway.fetchSurvey(command.Context()) })
+		issuer.SetSnapshotCheck(func() (bool, error) { return gateway.hasSnapshot(command.Context()) })
 		issuer.SetProbe(func(positions []placement.Position) ([]api.ProcessReport, error) {
 			return gateway.probeMembers(command.Context(), positions)
 		})
@@ -324,4 +325,15 @@ func (f *gatewayFlags) fetchSurvey(ctx context.Context) (api.NetworkStatus, erro
 	}
 	defer connection.Close()
 	return connection.GetNetworkStatus(ctx)
+}
+
+// hasSnapshot reports whether the gateway has a membership snapshot, and so may have forgotten departed members.
+func (f *gatewayFlags) hasSnapshot(ctx context.Context) (bool, error) {
+	connection, err := f.newClient()
+	if err != nil {
+		return false, err
+	}
+	defer connection.Close()
+	statements, err := connection.ListStatements(ctx)
+	return slices.ContainsFunc(statements, func(statement identity.Statement) bool { return statement.Kind == identity.KindSnapshot }), err
 }

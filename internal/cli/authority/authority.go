@@ -54,6 +54,8 @@ type Authority struct {
 	// probe and survey are from SetProbe and SetSurvey, or nil.
 	probe  ProbeFunc
 	survey func() (api.NetworkStatus, error)
+	// hasSnapshot is from SetSnapshotCheck, or nil.
+	hasSnapshot func() (bool, error)
 	// isForced is from SetForced.
 	isForced bool
 	// warnings is from Admit.

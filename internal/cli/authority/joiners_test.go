@@ -161,3 +161,26 @@ func TestRevocationAfterAFinishedLeaveImpliesNoLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestPendingRevocationOfARetiredMemberIsRefused(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		kind                   identity.RevocationKind
+		hasSnapshot, isRefused bool
+	}{
+		"retired":       {kind: identity.RevocationPlain, hasSnapshot: true, isRefused: true},
+		"accepted loss": {kind: identity.RevocationLost, hasSnapshot: true},
+		"never joined":  {kind: identity.RevocationPlain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			authority := openWithActiveFounders(t)
+			unlisted := authority.members[0]
+			authority.members = authority.members[1:]
+			authority.SetSnapshotCheck(func() (bool, error) { return testCase.hasSnapshot, nil })
+			_, err := authority.Revoke([]string{unlisted.Position.String()}, testCase.kind)
+			saved := authority.GetNetwork().Revocations
+			if (err != nil) != testCase.isRefused || (len(saved) == 0) != testCase.isRefused {
+				t.Errorf("Revoke returned %v and saved %v, expected isRefused = %t", err, saved, testCase.isRefused)
+			}
+		})
+	}
+}

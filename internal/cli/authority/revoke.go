@@ -202,26 +202,43 @@ func (a *Authority) ListRevokedTargets(targets []string) (positions []placement.
 	return positions
 }
 
-// checkFinishedLeaves returns an error if a pending one of revocations is for a member that has left, and so would never hand over.
-// Only the operator may declare its disk lost, because the imported table may be from before a rejoin.
+// SetSnapshotCheck sets the function that tells Revoke whether the network has a membership snapshot, if its result depends on that.
+func (a *Authority) SetSnapshotCheck(hasSnapshot func() (bool, error)) { a.hasSnapshot = hasSnapshot }
+
+// checkFinishedLeaves returns an error if a pending one of revocations is for a member that has left or may be retired, and so would
+// never hand over. Only the operator may declare its disk lost, because the imported table may be from before a rejoin.
 func (a *Authority) checkFinishedLeaves(revocations []identity.Member) error {
-	hasLeft := map[placement.Position]bool{}
-	for _, member := range a.members {
-		if member.State == identity.StateDeparted && member.EvictedSecondsAgo == nil {
-			hasLeft[member.Position] = true
-		}
-	}
-	var positions []string
-	for index := range revocations {
-		if revocation := &revocations[index]; revocation.IsPendingRevocation() && hasLeft[revocation.Position()] {
-			positions = append(positions, revocation.Position().String())
-		}
-	}
-	if len(positions) == 0 || a.isForced {
+	if a.isForced || a.members == nil {
 		return nil
 	}
-	return fmt.Errorf("the gateway lists %d of the members as having left, so they would never hand over; revoke them with --accept-loss, "+
-		"or pass --force if they may have rejoined: %s", len(positions), strings.Join(positions, " "))
+	hasLeft := make(map[placement.Position]bool, len(a.members))
+	for _, member := range a.members {
+		hasLeft[member.Position] = member.State == identity.StateDeparted && member.EvictedSecondsAgo == nil
+	}
+	var left, unlisted []string
+	for index := range revocations {
+		revocation := &revocations[index]
+		switch isLeft, isListed := hasLeft[revocation.Position()]; {
+		case !revocation.IsPendingRevocation():
+		case isLeft:
+			left = append(left, revocation.Position().String())
+		case !isListed:
+			unlisted = append(unlisted, revocation.Position().String())
+		}
+	}
+	if len(unlisted) > 0 && a.hasSnapshot != nil {
+		hasSnapshot, err := a.hasSnapshot()
+		if err != nil {
+			return fmt.Errorf("the gateway does not list %d of the members, and the check for a membership snapshot failed: %w", len(unlisted), err)
+		} else if hasSnapshot {
+			left = append(left, unlisted...)
+		}
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of the members have left or may be retired, so they would never hand over; revoke them with --accept-loss, "+
+		"or pass --force if they may have rejoined: %s", len(left), strings.Join(left, " "))
 }
 
 // restoreRevocation returns the revocation of certificate that has signature, and false if this authority has issued none.
