@@ -42,3 +42,42 @@ The argument of [K14](../bugs/k14-torn-tail-hides-loss.md) holds only for one fs
 - Dishonest members, beyond the simulator's faults. Sampled comparisons and shared reads were read, and ran in these tests, but no test forced their interleavings.
 - Notaries, disputed evictions, the index of distant holders, and real processes above 200 members.
 - Changes to audits and leases after 7eec5d1; a second feature level; a power loss during an upgrade; filesystems other than ext4.
+
+# A second check: clean stops, retirement and batches
+
+Another model that wrote none of the code read the rules that changed after ad09146, and tested builds from 6e49002d to 99842dda on 8 to 19 processes. The machine was overloaded, and `hour` was mostly 20s or 30s.
+
+## Finds
+
+| Steps | Result | Now |
+| --- | --- | --- |
+| 9 members stop cleanly, are copied with `cp -a`, and save records. 8 are restored while the ninth is stopped. | 404 for 64 of 64 saved records | [Open](../../docs/known-issues.md#limits-of-the-fault-model), but avoidable for file copies: with the table file's inode and change time in the stop marker, all got 503. Copies of founders from before their first start need the same for `first-start`. |
+| 5 of 16 members leave, two snapshots retire them, and a plain `revoke` names them. | Exit status 0, 503 for 4 of 32 uploads and 13 of 32 unwritten keys. The check for finished leaves needed their tombstones. | Refused once the network has a snapshot, and names `--accept-loss` |
+| All stores of 11 members on 32 rings are emptied after two snapshots. | An alarm names at most 32 of its own node's ranges, so following the alarms took 6 runs of `network accept-loss`. | Unchanged |
+
+## Without a find
+
+| Test | Result |
+| --- | --- |
+| The last copies are on a retired member. Then 5 forced snapshots, a clean restart, 2 crashes of all, and newcomers replace every member. | 503 throughout. That member could not return, because it knew no remaining one, which is documented. |
+| Crashes of all just after a second snapshot, after joins, after returns and after a recovery | 404 for unwritten keys, and no alarm |
+| Retired members return with their disks, without tables, or restored; members are restored from before 3 snapshots. | All became active. With 5 neighbours that lost their tables, and so their checkpoints, some unwritten keys kept 503 even after every retired member had returned. |
+| Directories of a6acd1e and 42cce5c with evictions and a leave: upgrade, 2 snapshots, crash, returns | No 503, and valid logs |
+| An accepted loss, 2 further snapshots, a crash, and the return of the retired holder | Its 57 records had 7 copies again. |
+| `/v1/batch` and `/v1/confirm` with repeated keys, `/v1/receipts` and `/v1/check`, with 3 of 8 members killed | No acknowledgement with under 5 copies on running members |
+| `import --parent` after a change that keeps size and time; `export` over altered files and a damaged partial file | The right CID; a refusal or the right bytes |
+| Random clean stops, kills, restores, emptied stores, joins, leaves, partitions and snapshots under batched writes | 8 runs of 2 to 3 minutes, with 26,052 acknowledged writes and 63,805 successful reads. None of 105 replies of 404 had a copy on any disk. 6,506 reads got no reply within 1 s, and were not judged. |
+
+The last row is not sensitive: no read under load got 503, so it rarely left a last copy on a stopped member. Two of its runs had spare copies and deferred repairs, and failed a final check for exactly 7 copies, which those settings need not meet. With a check for at least 7, a one-minute run with spare copies passed, as did one with `always_relay_misses`. Deferred repairs were not run again.
+
+Grouped challenges, shared reads, the commit rule, relayed misses, revoked holders, disputes and reservations of exits were read without a find. No test forced their interleavings.
+
+## The argument of K74
+
+[It](../bugs/k74-undecided-cells.md) holds for crashes. The snapshot of a running member and its later write belong to one process, so no witness of processes separates them, and a disk snapshot restores every file stamp.
+Trusting a crash would give a wrong 404 after 4 restores, where a clean stop also takes 2/3 of their panels. For leavers and returners the entry shows only that today's messages do not suffice.
+
+## Not examined
+
+- Power losses and full disks on real processes, so the fewer syncs of the table and the catalog were only read. Two processes with one key.
+- Registrars' snapshots, old tombstone archives, upload allowances, the flow controller, and real processes above 200 members.
