@@ -18,3 +18,6 @@ Now each piece has the median size of 3 members, and the share is their sum. A m
 That also replaces the rule of the previous paragraph. The tests are `TestUnansweredFirstMeasurementAdmitsNoSmallNewcomer` and `TestFewLargeRecordsAdmitNoSmallNewcomer`.
 
 The first version measured for ever after all members had begun to leave and canceled, because the groups were empty. One of 300 seeds found that. A group of under 3 now counts as answered: `TestMembersJoinAgainAfterAllHaveBegunToLeave`.
+
+**Open: an early false size.** If the other two answers are over 0.5 s later, the first decides, so one member's false size gives the "too small" alarm, until a later measurement has none.
+The median piece had prevented that. `TestKnownBugEarlyFalseSizeDelaysAJoin` is expected to fail.

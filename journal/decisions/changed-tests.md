@@ -97,3 +97,31 @@ Six mutations survived once distant holders listed their keys and the overload r
 | Four about former holders | The names of distant holders also led a read to the record. | Both scripts remove those names from the replies. They then failed without a mutation: a member that lists a key replies "listed", and reads asked only members that replied "not held" for their former holders. Reads now ask both. |
 | An eviction on 10 votes | A collector now waits 30 s for signatures, which outlasted the test. | The test checks again 25 s later. |
 | The periodic check under congestion | A second rule postpones it too. | The mutation removes both. |
+
+## Since adc5004
+
+A model that had written none of the changes read the diff of every existing test, check, mutation and promise, and each later edit of a new test. No scenario file, exemption rate or linter rule changed. A verdict without numbers rests on reading alone.
+
+| Change | Verdict | Evidence and action |
+| --- | --- | --- |
+| `TestOneFalseSizeDoesNotInflateTheShare` tests the median of 3 answers, not of the pieces | **Weaker; hid a bug** | A single answer decides if the others come over 0.5 s later. With 0.7 s, a liar made the share of an archive of 200 tiny records look like 6.6 TB, and the join waited for the next measurement. `TestKnownBugEarlyFalseSizeDelaysAJoin` shows it. |
+| The known issue of a shared, saturated link was removed | **Partly open; restored** | Its test now allows 429 for half of the reads, which the link's rate justifies. But the row also had lost votes and late pruning, and the scenario that showed them has not run again. |
+| `TestRestoredGroupLearnsOfDistantHolders` no longer tracked its record | **Weaker; restored** | Absent votes are checked again from the holders' return, and it passes. Between their eviction and return, P3 allows 404, as it did in a6acd1e. |
+| `TestSilentHolderIsReplaced` lost the holder that only the successor cannot reach | **Narrower; restored** | It passes. |
+| Four mutations are detected by a unit test, no longer by a script: concurrent steps back, the addresses of revoked members, canceled polls, and the backlog of a saved write | **Weaker; stated** | Each rule is pinned, and the scripts remain, but nothing shows that they need the rule. |
+| `TestBurstIsAdmittedByLinkRate`: 1 more transfer and 1 more second. `TestWriteWaitsOnlyForItsOwnQuorum`: 2.5 s, not 2. | **Looser rule; accepted** | A waiting request may now overrun its deadline by a fifth of its wait. With the old limits the first fails: 11 transfers in 18.5 s, against a request timeout of 25 s. |
+| `TestDeferralEnds` pauses 3 holders, not 1. `TestPausesCauseFewTransfers` reverses its assertion. | **Looser rule; accepted** | A silent holder now counts until its eviction. New tests bound that time, and the mutation with 5 holders remains. |
+| `TestNewcomersRepairBrokenSpans`: one broken span on 1 and 2 rings, not a loss of 30% on 1 and 4 | **Narrower; stated** | The feature is new in this release. Nothing tests a repair after a wide loss. |
+| `TestKnownBugSlowLogSyncBlocksPruning` moved to the limits | Accepted | The proofs are synced between the challenge and the deletion, so the fsync must fit into their lifetime. A second challenge after the fsync would be fresh but not logged first. P6 has stated the limit since a6acd1e. |
+| The promises | Same | P1 to P7 lose no check. P5 gains the verified share. P3 names more causes of "unavailable", and P6 excepts spare copies, which are off by default. The note on a small network that is short of CPU remains. |
+| Checker: `parseRingAssignments` takes the issuer's signature | Same | The issuer is the authority, or a registrar whose delegation the parser has verified. |
+| Checker: `listSamples` counts a refused connection as a gateway that is down | Accepted | Only without a fault timeline, and P2 excludes such a gateway. A timeout still fails. |
+| Checker and simulator: excuses for lost logs | Stricter | The checker excused every shortened log, and now only that of a replaced or absent disk. The simulator no longer excuses a false head. |
+| Simulator: accepts the loss of retired members on an alarm | Accepted | Only after a snapshot, with 5 suspect members, and under the unchanged ceiling for revocations. |
+| `bench churn`: a possible-loss alarm ends the wait, and a pause includes the delay of its signal | Accepted | An alarm that stays fails the run, and the final checks are unchanged. |
+| `TestReturnersDoNotOutvoteTheirEvictions` | Accepted | It has a second case. The unknown signers count towards the panel, so their evictions have 11 votes, as real ones would. |
+| `TestOmittedEvictionsHideNoHolder` replaces the test of truncated lists | Stricter | Every case remains, with a full and a limited list. |
+| `TestUnconfirmedProverDoesNotMakeRecordSaved` waits for 5 copies | Same | It waits up to 2 s more for its precondition, and still requires 5 provers and "not saved". |
+| Tests of the tombstone archive, the slow-log breaker, spaced probes and the timeout of a challenge were removed | Accepted | Those mechanisms are gone. Their successors, and the archive's migration, have tests. |
+| `TestDeletionNeedsPruneLogAtItsPath`, `TestEachAuditDrawsNewNonce` block another sync | Same | Each still detects its mutation. |
+| The other removed known issues; notaries; `TestPutContinuesAfterAnyFailureOfOneFile`, `TestExportQuotesStoredNames` | Same or stricter | Each issue has a regression test, or a narrower row. The last two changed only their set-up, for batches and resumed exports. |

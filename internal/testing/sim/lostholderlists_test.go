@@ -138,6 +138,7 @@ func TestRestoredGroupLearnsOfDistantHolders(t *testing.T) {
 		f.removeFilters()
 		f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
 		f.startAndWaitForVotes(holders)
+		f.recordsByKey[lacking.Key] = lacking
 		unwritten := lacking.Key
 		unwritten[len(unwritten)-1]++
 		f.requireRead("with running holders", f.members[1], lacking.Key, nil)

@@ -44,6 +44,11 @@ func TestSilentHolderIsReplaced(t *testing.T) {
 		f.require(f.getKnownState(successor, silent) == identity.StateActive, "%v has been evicted", silent)
 		f.requireDeferral(successor, false)
 	})
+	runDeferralTest(t, "silent only to the successor", func(f *guardFixture, _, successor *member) {
+		f.dropRequests(wire.MethodSummarize, func(sender, receiver *member) bool { return sender == successor && receiver == f.nearest[0] })
+		f.require(f.waitUntil(10*time.Minute, time.Second, func() bool { return successor.disk.keys[f.saved.Key] }),
+			"%v has not copied a cell of which one holder never answers", successor)
+	})
 }
 
 func TestProvisionalCopyStopsWithTheSilence(t *testing.T) {
