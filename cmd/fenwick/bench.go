@@ -257,7 +257,7 @@ const coldUsage = "start the nodes with one ring and so few connections that 9 o
 func addBenchCostsFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	var costs bench.Costs
 	flags.IntVar(&costs.NodeCount, "nodes", 300, "nodes")
-	flags.Float64Var(&costs.Rate, "rate", 0, "small uploads or reads per second; large uploads and 404s get a tenth (default: 15 per node, or 0.25 with --emulated)")
+	flags.Float64Var(&costs.Rate, "rate", 0, "small uploads or reads per second; 404s get half, and large uploads a tenth (default: 15 per node, or 0.25 with --emulated)")
 	flags.DurationVar(&costs.Duration, "duration", 20*time.Second, "length of each measurement")
 	flags.BoolVar(&costs.IsCold, "cold", false, coldUsage)
 	isEmulated := flags.Bool("emulated", false, "run the nodes on emulated home machines; enables the 6 flags below")

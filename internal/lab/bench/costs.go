@@ -18,8 +18,8 @@ const (
 	coldFraction = 0.9
 	// A record of smallUploadSize is sent whole, and one of largeUploadSize in parts.
 	smallUploadSize, largeUploadSize = 4 << 10, 256 << 10
-	// Large uploads and reads of missing keys run at the rate divided by rareRequestDivisor.
-	rareRequestDivisor = 10
+	// These divide the rate for the dearer requests. At a lower rate, the variation of the idle cost would hide theirs.
+	missingReadDivisor, largeUploadDivisor = 2, 10
 )
 
 // computeColdConnectionLimit returns the peers.max_connections that comes nearest to coldFraction among nodeCount nodes on one ring.
@@ -98,9 +98,9 @@ func (b Costs) measureKinds(ctx context.Context, c *cluster) error {
 	// The reads come first, because the stores sort their segments after uploads.
 	for _, kind := range []requestKind{
 		{"read", b.Rate, s.workload.NewRead(s.driver, selectKey)},
-		{"missing_read", b.Rate / rareRequestDivisor, func() error { return s.workload.ReadMissingKey(s.driver) }},
+		{"missing_read", b.Rate / missingReadDivisor, func() error { return s.workload.ReadMissingKey(s.driver) }},
 		{"upload", b.Rate, s.workload.NewUpload(s.driver, load.NewFixedSize(smallUploadSize))},
-		{"large_upload", b.Rate / rareRequestDivisor, s.workload.NewUpload(s.driver, load.NewFixedSize(largeUploadSize))},
+		{"large_upload", b.Rate / largeUploadDivisor, s.workload.NewUpload(s.driver, load.NewFixedSize(largeUploadSize))},
 	} {
 		if err := b.measureKind(ctx, c, kind, idle); err != nil {
 			return err
