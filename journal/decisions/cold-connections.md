@@ -1,0 +1,62 @@
+# Requests without a connection
+
+## Problem
+
+Among 40,000 nodes, an entry node has a connection into a key's group about one time in nine. No benchmark was that cold: with 32 rings, a node among 1,000 keeps a third of the network as neighbours.
+`--cold` gives a cluster one ring, and the `peers.max_connections` with which 9 of 10 requests find no connection. `bench costs` confirmed the estimates: 7.4 handshakes for a large upload, and 12.6 for a 404.
+
+## Results
+
+Each cell is one run on 4 cores of a shared AMD EPYC VM with a load average of 150 to 500. Figures are per request over all nodes, less the idle rates.
+
+```sh
+fenwick bench costs --cold --nodes 208 --rate 160 --duration 15s
+fenwick bench costs --cold --emulated --nodes 208 --rate 30 --duration 25s    # round trips of 80 ms
+```
+
+| Before, after | Handshakes | CPU, ms | p50 at 80 ms, ms | p99 at 80 ms, ms |
+| --- | --- | --- | --- | --- |
+| Read of 4 KiB | 0.8, 0.9 | 3.5, 2.9 | 337, 259 | 370, 377 |
+| 404 | 12.6, 2.9 | 33, 11 | 1,009, 679 | 1,442, 1,081 |
+| Upload of 4 KiB | 0.7, 0.7 | 6.4, 6.1 | 431, 356 | 580, 451 |
+| Upload of 256 KiB | 7.4, 7.5 | 41, 49 | 1,359, 1,124 | 2,233, 1,910 |
+
+**The CPU time of the uploads shows no gain beyond the noise.** Earlier runs of the large upload gave 58 before, and 44, 45 and 43 after.
+With a limit of one connection, the idle nodes make 90 to 120 handshakes a second, and that rate drifts. 404s at 16 a second came out at 0.6 handshakes, which is impossible, so they now run at half the rate of the reads.
+The emulated runs had 3 a second, so only their latencies count.
+
+## A cheaper handshake
+
+`BenchmarkHandshake`, both ends and one call, in 3 alternating runs: 1,537, 1,313 and 1,384 µs before, and 1,155, 869 and 900 after. The two changes were not measured separately.
+
+- **No multistream-select.** libp2p spent a round trip to agree on the only security protocol. Its upgrader cannot skip that, so a wrapper answers from memory. An upgrader of our own would have had to repeat its accept loop and backpressure.
+  A peer of version 5 is now recognized by its first 5 bytes. Those are not authenticated, and only choose the text of an error.
+- **The node key signs the handshake.** libp2p certifies a second, ECDSA key with the node key, so each end verified two signatures. TLS signs 64 spaces, a context and the transcript, and every other message of a node key starts with its own domain, so neither can stand for the other.
+
+| Not built | Why |
+| --- | --- |
+| Resumption | Among 40,000 nodes a pair seldom meets twice, and it saves neither the key exchange nor a round trip. |
+| P-256 for the key exchange | 89 and 118 µs per end, against 117 and 133: about 5% of a handshake |
+| Work on addresses | It does not show. In cold reads, TLS takes 33% (key exchange 8, signatures 8), `connect` and `accept` 7, the collector 6 and stack growth 5. |
+
+## Relayed misses
+
+A 404 takes the answers of the group and of 7 further members. Above 200 members, if 4 or more of those need a handshake, the first member that votes absent becomes the relay.
+The reader sends it a nonce and the targets. It asks those to which it is connected, which are most, because they are its neighbours. Each target runs the ordinary read, and signs the network, key, group, nonce and status.
+
+P3 is as strong as before:
+
+- **Unforgeable.** The reader verifies each signature with the certificate in its own view, for the targets that it chose.
+- **Fresh.** The nonce is drawn after the read has started, so the lookup is within the read, as for a direct request.
+- **Nothing can be hidden.** A member signs only "absent" or "not held", and only if it names no distant holder. The reader sends a direct request to every member without a valid signature, and waits for it as long as before. So a false relay costs a delay and the old handshakes.
+
+A fifth of the simulator's seeds always relay, its oracle checks signed votes like others, and its liars sign false ones. 300 further seeds that all relayed, with such a liar in each round, passed with 1,045 signed absent votes.
+
+Once only 2 targets are pending, the relay waits half as long again. Otherwise one paused member, which half of the 404s meet under `churn`, would be awaited twice. **The effect on `bench churn` was not measured.**
+
+## What is left
+
+- **A large upload still takes 7 handshakes.** Through one member, that member's uplink would carry 6 copies. Parts through 2 or 3 members with forwarded receipts were not tried.
+- **Handshakes count as round trips.** The base round trip and the hedge delay sample the first reply on a new connection. That is the likely reason why a cold upload of 256 KiB makes 62 to 70 calls instead of 30.
+  At 80 ms a read made 2.3 calls and about 1.6 handshakes, so many hedge while their first dial is running. A longer hedge delay on top of the inflated samples would raise the p99, so the transport should first report the time of the dial.
+- About 2 members of a 404 are not the relay's neighbours. They are dialled last, which takes 3 of its 8 round trips.
