@@ -178,7 +178,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K3: founders with damaged tables started a network of their own](bugs/k3-damaged-tables-start-a-network.md)
 - [K4: founders with replaced disks started a network of their own](bugs/k4-emptied-founders-start-a-network.md)
 - [K5: an old table brought departed members back](bugs/k5-old-table-revives-members.md)
-- [Retirement during a partition lets one side evict lease holders (open)](bugs/retirement-forgets-replaced-members.md)
+- [Retirement during a partition lets one side evict lease holders](bugs/retirement-forgets-replaced-members.md)
 - [A truncated list of evictions could hide a holder](bugs/truncated-evictions.md)
 - [K6: an evicted holder was forgotten](bugs/k6-forgotten-evicted-holder.md)
 - [K7: an evicted member did not find the network](bugs/k7-returner-cannot-find-network.md)

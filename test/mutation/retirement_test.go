@@ -47,6 +47,18 @@ func init() {
 		{"a newcomer vouches for a retired tenure", byMembership("TestNewcomerAndEmptyDiskDropRetiredFounders"), []edit{
 			{task, "s.changeLedger((*voting.Ledger).DoubtEarlierTenures)", "_ = voting.DiskIntact"},
 		}},
+		{"a signer that replaced a retired member is a witness", detectByTest("testing/sim", "TestRetirementDuringPartitionDoesNotSplitTheNetwork"), []edit{
+			{"protocol/membership/witness.go", "!hasRetired && ", "(hasRetired || !hasRetired) && "},
+		}},
+		{"missed evictions displace no witness", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
+			{"rules/lease/replacement.go", "t.otherCount-selectHonestBound(t.missedCounts)", "t.otherCount"},
+		}},
+		{"two signers decide the missed evictions", detectByTest("rules/lease", "TestEachMissedEvictionDisplacesOneWitness"), []edit{
+			{"rules/lease/replacement.go", "len(t.missedCounts) < quorum.Intersecting", "len(t.missedCounts) < quorum.Intersecting-1"},
+		}},
+		{"only signers with a heartbeat are witnesses", detectByTest("testing/sim", "TestNewcomersEvictALostMemberInAnAgedNetwork"), []edit{
+			{"protocol/membership/eviction.go", "max(tally.WitnessCount, replacements.CountWitnesses())", "max(tally.WitnessCount, 0)"},
+		}},
 		{"a return ignores the floor", byMembership("TestOmissionRemovesNoPresentMember"), []edit{
 			{"protocol/membership/self.go", "max(next.Incarnation, s.table.retirement.mark.Floor)", "min(next.Incarnation, 2*identity.EraLength-1)"},
 		}},

@@ -117,6 +117,8 @@ type EvictReply struct {
 	UnacknowledgedCount, RevokedCount uint8
 	// IsNewcomer reports that the signer may have become active without the subject's knowledge.
 	IsNewcomer bool
+	// MissedOrdinal is one more than the number of evictions that the subject has missed, or zero if that is unknown or it has missed a revocation.
+	MissedOrdinal uint16
 }
 
 // WriteMode selects what the receiver of a Write returns.

@@ -141,11 +141,13 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 	}
 	message, tally := subject.BuildEvictionMessage(s.network.Authority), lease.EvictionTally{PanelSize: len(panel)}
 	var hidden lease.HiddenGrantTally
+	var replacements lease.ReplacementTally
 	for reply, ok := fanout.ReceiveUnlessStalled(timeout); ok; reply, ok = fanout.ReceiveUnlessStalled(timeout) {
 		if vote, _ := rpc.Decode[wire.EvictReply](reply); vote != nil && (isPoll || reply.Peer.Certificate.PublicKey.Verify(message, vote.Signature)) {
 			votes = append(votes, identity.EvictionVote{Signer: reply.Peer.Position(), Signature: vote.Signature})
 			tally.AddVote(vote.IsWitness, int(vote.KnownPanelSize))
 			hidden.AddVote(int(vote.UnacknowledgedCount), int(vote.RevokedCount), vote.IsWitness && vote.IsNewcomer)
+			replacements.AddVote(vote.KnownPanelSize > 0, int(vote.MissedOrdinal)-1)
 		}
 		if tally.IsQuorum() || !view.isPanelQuorum(len(votes)+fanout.CountPending(), len(panel)) {
 			timeout = controlTimeout
@@ -154,6 +156,7 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 	if !view.isPanelQuorum(len(votes), len(panel)) {
 		return nil
 	}
+	tally.WitnessCount = max(tally.WitnessCount, replacements.CountWitnesses())
 	if !tally.IsQuorum() {
 		s.logger.Warn("cannot evict a member, because much of its panel was evicted since its last heartbeat; revoke it if it is lost",
 			"position", subject.Position(), "vote_count", tally.VoteCount, "witness_count", tally.WitnessCount)

@@ -47,6 +47,9 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 	vote.UnacknowledgedCount = uint8(min(len(s.leases.revocations.listUnacknowledged(subject.Position())), quorum.PanelSize))
 	if missed, found := s.leases.missedRemovals[subject.Position()]; found {
 		vote.UnacknowledgedCount = min(vote.UnacknowledgedCount, missed.RevokedCount)
+		if missed.RevokedCount == 0 {
+			vote.MissedOrdinal = uint16(missed.EvictedCount) + 1
+		}
 	}
 	if grantee := s.leases.grantor.FindGrantee(subject.Position()); grantee != nil {
 		vote.KnownPanelSize = grantee.PanelSize
@@ -55,7 +58,8 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 	wasActive := func(member *identity.Member) bool { // State disregards an eviction.
 		return member.State == identity.StateActive || member.Position() == s.position
 	}
-	vote.IsWitness = slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
+	hasRetired := s.table.retirement.mark.Marker.IsMarker() // The node may then have replaced a member that its table lacks.
+	vote.IsWitness = !hasRetired && slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
 	vote.IsNewcomer = s.getSelf().GetRelativeIncarnation() > 0 || s.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
 	return vote
 }

@@ -4,14 +4,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 const panelSize = 16
@@ -146,14 +144,7 @@ func TestEvictionsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
 	runPlan(t, "restart", 1, (*simulation).evictSupporters, supporterEviction{shouldRestart: true})
 }
 
-func TestKnownBugRetirementDuringPartitionSplitsTheNetwork(t *testing.T) {
+func TestRetirementDuringPartitionDoesNotSplitTheNetwork(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	result := runScript(1, Options{}, func(s *simulation) { s.evictSupporters(supporterEviction{shouldRetire: true}) })
-	if violation := result.Violation; violation != nil && !strings.Contains(violation.Error(), "evicted on the other side") {
-		t.Fatal(violation)
-	} else if violation != nil {
-		symptom = violation
-	}
-	knownbug.Expect(t, "retirement-forgets-replaced-members", symptom)
+	runPlan(t, "script", 1, (*simulation).evictSupporters, supporterEviction{shouldRetire: true})
 }

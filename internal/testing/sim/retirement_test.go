@@ -174,3 +174,14 @@ func TestRegistrarSignsDueSnapshots(t *testing.T) {
 		}
 	})
 }
+
+// None of the newcomers has had a heartbeat from the lost member, and any of them may have replaced a retired one.
+func TestNewcomersEvictALostMemberInAnAgedNetwork(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", 9, func(f *guardFixture) {
+		f.ageNetwork(4 * waveCount)
+		lost := f.members[0]
+		f.sleep(f.networkFile.LeaseDuration())
+		f.retireAndReplace([]*member{lost}, 0, 20)
+	})
+}
