@@ -30,6 +30,8 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Taking hundreds of cells over at once](decisions/fast-return.md)
 - [A join does not wait for stalled members](decisions/stalled-members.md)
 - [Deferred repair](decisions/deferred-repair.md)
+- [What a successor does about a silent member](decisions/silent-members.md)
+- [Spare copies](decisions/spare-copies.md)
 - [Bulk transfer over lossy home links](decisions/bulk-transfer.md)
 - [The small-record join wave with 32 rings](decisions/small-record-wave.md)
 - [Small audits, and the burst at a take-over](decisions/small-audits.md)

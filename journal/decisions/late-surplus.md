@@ -56,4 +56,4 @@ A table of 40,000 members lists a departure for only a day or two, so the author
   Until the take-over, those copies are the seventh of their groups, and the model only times them from the return.
 - With half a cell missing, the missed records have 6 copies for up to 17 hours instead of 4. After a second loss the successor copies them, as it does for any member that makes no progress.
 - **Pauses defeat the repair delay.** A successor starts its copy if one of 6 members is silent at a poll. With 5% of the nodes paused, that is a quarter of all polls.
-  Transfers then double to 44 Mbit/s, and 25% is late. [Real processes](emulated-churn.md) show the same copies. Waiting longer for a silent member was not tried: the share of keys under 5 copies has little room.
+  Transfers then double to 44 Mbit/s, and 25% is late. [Real processes](emulated-churn.md) show the same copies. Waiting longer for a silent member was not tried: the share of keys under 5 copies has little room. [It was later](silent-members.md).
