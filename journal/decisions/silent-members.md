@@ -56,7 +56,7 @@ So a rule that waits for the eviction reaches 60 ppm only if its copy takes abou
 | 5% paused | 21.8 | 111 | 1.5 |
 | No pauses | 22.1 | 70 | 0.2 |
 
-The counter starts at "wait" with each process, which costs a few ppm without pauses. [docs/capacity.md](../../docs/capacity.md) has the longer runs.
+The counter starts at "wait" with each process, which costs a few ppm without pauses. With 2,000 nodes for 30 days and pauses, four seeds gave 22.8, 22.1, 22.0 and 21.7 Mbit/s, so the target is met only within their spread.
 A paused newcomer, for which a node has deferred a cell, ended that deferral too, and no longer does. The repetition of a poll after 1/16 of a lease is gone.
 
 ## Audits: the model was wrong, not the daemon
@@ -76,4 +76,20 @@ Both then waited for a lease, and both copied. The old rule had hidden that, bec
 
 ## Against real processes
 
-CALIBRATION
+`bench churn --emulated --nodes 50 --node-size 80MB --full 0` on 8 cores, against the mean of three seeds of the model. Each measured column is one run.
+
+| | Model | 11 minutes, spare CPU (ecf9b5b5) | 14 minutes, beside the test suite (aaa25329) |
+| --- | --- | --- | --- |
+| Seconds to free the median byte of a return | 2.9 | 3.0 | **5.9** |
+| Its p99 | 11.3 | 9.5 | 12.9 |
+| Median large return | 11.4 | 8.9, of 2 | **18.1**, of 1 |
+| MB moved per departure | 36.8 | 37.3 | 34.8 |
+| MB freed per departure | 24.8 | **16.8** | **16.5** |
+| Read p99, ms | | 630: valid | 1,968: void |
+
+With spare CPU the times and the transfers are within 25%. The freed bytes are a third lower. The end of a short run cuts the long absences off, which would explain that, but I did not check it.
+
+```sh
+fenwick sim --nodes 50 --records 2930 --record-size 195kB --uploads 0.5 --client-share 0.02 --duration 480h --hour 1m \
+  --churn 0.11 --paused 0.05 --bytes-per-seek 340kB --repair-delay-bytes 18MB    # a minute in the result is a real second
+```
