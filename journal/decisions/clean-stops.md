@@ -48,8 +48,11 @@ A witness whose last process is the one before has granted nothing since either,
 
 ## What gets weaker
 
-If all running members are restored from backups of one clean stop, every disk and message is as after a clean restart. A record whose last copy is on a stopped member then gets 404, where it got 503.
-No rule can answer 404 in one case and 503 in the other. `TestKnownBugBackupsOfOneCleanStopHideAStoppedHolder` shows it. It takes the record's other 4 holders, and 2/3 of their panels.
+The first version accepted a copy of a sealed directory. With 8 of 9 processes restored by `cp -a`, all 64 records of the ninth got 404. The marker now has the inode and change time of the table file, or of `first-start`, and they get 503.
+So a start is not clean after a move to another filesystem, a `chown` or a backup by hard links, nor is a first start in a directory that was created on another machine.
+
+If all running members return to filesystem or disk snapshots of one clean stop, every disk and message is as after a clean restart. A record whose last copy is on a stopped member then gets 404, where it got 503.
+No rule can answer 404 in one case and 503 in the other. `TestKnownBugSnapshotsOfOneCleanStopHideAStoppedHolder` shows it. It takes the record's other 4 holders, and 2/3 of their panels.
 Any other member of those panels that has run or stopped cleanly since refutes the claim, which is why one refutation outweighs a quorum. A liar gains nothing by that: it makes a member suspect once, as a crash does.
 
 ## Results

@@ -51,7 +51,7 @@ Another model that wrote none of the code read the rules that changed after ad09
 
 | Steps | Result | Now |
 | --- | --- | --- |
-| 9 members stop cleanly, are copied with `cp -a`, and save records. 8 are restored while the ninth is stopped. | 404 for 64 of 64 saved records | [Open](../../docs/known-issues.md#limits-of-the-fault-model), but avoidable for file copies: with the table file's inode and change time in the stop marker, all got 503. Copies of founders from before their first start need the same for `first-start`. |
+| 9 members stop cleanly, are copied with `cp -a`, and save records. 8 are restored while the ninth is stopped. | 404 for 64 of 64 saved records | 503. Disk snapshots remain [a limit](clean-stops.md#what-gets-weaker). |
 | 5 of 16 members leave, two snapshots retire them, and a plain `revoke` names them. | Exit status 0, 503 for 4 of 32 uploads and 13 of 32 unwritten keys. The check for finished leaves needed their tombstones. | Refused once the network has a snapshot, and names `--accept-loss` |
 | All stores of 11 members on 32 rings are emptied after two snapshots. | An alarm names at most 32 of its own node's ranges, so following the alarms took 6 runs of `network accept-loss`. | Unchanged |
 

@@ -28,6 +28,12 @@ func init() {
 		{"a returner confirms", byModel("eviction"), []edit{{rules, " && slices.Contains(t.claim.Panel, from)", ""}}},
 		{"a refutation is ignored", detectByTest("rules/cleanstop", "TestOneRefutationOutweighsAQuorum"), []edit{{rules, "\t\tt.DropClaim()\n", ""}}},
 		{"the seal outlasts a start", byDisk("crash before the first heartbeat"), []edit{{sealer, "RetryWithReserve(s.marker.remove)", "RetryWithReserve(func() error { return nil })"}}},
+		{"a copied table has a seal", detectByTest("testing/sim", "TestCopiesOfOneCleanStopDoNotHideAStoppedHolder"), []edit{
+			{sealer, " && isSealed(service.state.tableFile)", ""},
+		}},
+		{"a copied founder has a first seal", detectByTest("testing/sim", "TestCopiesOfNewFoundersDoNotHideAStoppedHolder"), []edit{
+			{sealer, " && isSealed(service.state.firstStartFile)", ""},
+		}},
 		{"the store is not compared", byDisk("older store"), []edit{{"server/node/stop.go", "hash.Write(page[index].Key[:])", "_ = index"}}},
 		{"no start is clean", byDisk("clean stop"), []edit{{sealer, "standing.Ledger.ConfirmSeal()", ""}}},
 		{"a stopped node takes a lease", byStop, []edit{{"protocol/membership/lease.go", "\tif s.sealer.isStopped {", "\tif false {"}}},

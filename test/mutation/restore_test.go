@@ -25,7 +25,7 @@ func init() {
 			{"storage/store/recover.go", "log.hasReadError || log.isSuperseded", "log.hasReadError"},
 		}},
 		{"stamp ignores the change time", detectByTest("storage/store", "TestFilledHolesUnderAnOlderLogAreNoCopies"), []edit{
-			{"storage/store/stamps.go", "uint64(info.ChangeTime)", "0"},
+			{"platform/vfs/vfs.go", "uint64(i.ChangeTime)", "0"},
 		}},
 		{"stamp vouches for a damaged copy", detectByTest("storage/store", "TestLargeCopiedStoreCountsOnlyVerifiedRecords"), []edit{
 			{"storage/store/stamps.go", "+g.damagedCount", ""},

@@ -3,10 +3,13 @@
 package vfs
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"path"
 	"syscall"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // BlockSize is the unit in which filesystems are assumed to allocate space.
@@ -87,6 +90,15 @@ type FileInfo struct {
 	AllocatedBytes int64
 	// ChangeTime advances with each modification of the file or its inode. No program can set it.
 	ChangeTime int64
+}
+
+// Stamp differs after any program has modified or replaced a file. Only a snapshot below the filesystem restores it.
+type Stamp uint64
+
+// ComputeStamp returns the stamp of the file.
+func (i FileInfo) ComputeStamp() Stamp {
+	content := binary.LittleEndian.AppendUint64(nil, i.ID.Inode)
+	return Stamp(xxhash.Sum64(binary.LittleEndian.AppendUint64(content, uint64(i.ChangeTime))))
 }
 
 // ReadFile returns the content of name.

@@ -1,10 +1,13 @@
 package membership
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
@@ -13,7 +16,8 @@ import (
 
 // This file applies the rules of package cleanstop to the table and the standing.
 
-// stopMarkerName is the file without which a saved seal is void. Removing it at a start is cheaper than rewriting the table.
+// stopMarkerName is the file without which a seal is void. Removing it at a start is cheaper than rewriting the table.
+// It has the stamp of the table file, or of FirstStartFile, so a copy of the data directory has no valid seal.
 const stopMarkerName = "stopped"
 
 // savedSeal is in each state that a process saves after it has stopped.
@@ -38,8 +42,6 @@ type Sealer struct {
 
 	// loaded is the seal of the previous process until OpenSeal, or nil.
 	loaded *cleanstop.Seal
-	// isFirstStart reports that loaded is a founder's first seal.
-	isFirstStart bool
 	// isStopped ends leases and grants. finalStore is nil until Seal.
 	isStopped  bool
 	finalStore *StoreSummary
@@ -50,11 +52,6 @@ func (s *Service) GetSealer() *Sealer { return s.sealer }
 
 // load durably invalidates the seal of state, and applies it to ledger if it was valid. view is that of state.
 func (s *Sealer) load(state *savedState, view *View, ledger *voting.Ledger) error {
-	saved := state.Seal
-	if state.Authority == nil && s.service.tableState == lifecycle.TableInitial && s.service.isFounder[view.Self.Position()] {
-		s.loaded, s.isFirstStart = new(buildFirstSeal(view)), true
-		ledger.RestoreSealed(voting.Sealed{}, 0)
-	}
 	content, err := s.marker.read()
 	if err != nil || len(content) == 0 {
 		return err
@@ -62,11 +59,36 @@ func (s *Sealer) load(state *savedState, view *View, ledger *voting.Ledger) erro
 	if err := s.marker.account.RetryWithReserve(s.marker.remove); err != nil {
 		return fmt.Errorf("remove %s: %w", s.marker.name, err)
 	}
-	if saved != nil && s.service.tableState == lifecycle.TableEstablished {
-		s.loaded = &saved.Process
-		ledger.RestoreSealed(saved.Ledger, s.service.getHolderExpiry())
+	isSealed := func(file *stateFile) bool {
+		expected, err := encodeStopMarker(file.fs, file.name)
+		return err == nil && bytes.Equal(content, expected)
+	}
+	service := s.service
+	isNewFounder := state.Authority == nil && service.tableState == lifecycle.TableInitial && service.isFounder[view.Self.Position()]
+	switch {
+	case isNewFounder && isSealed(service.state.firstStartFile):
+		s.loaded = new(buildFirstSeal(view))
+		ledger.RestoreSealed(voting.Sealed{}, 0)
+	case state.Seal != nil && service.tableState == lifecycle.TableEstablished && isSealed(service.state.tableFile):
+		s.loaded = &state.Seal.Process
+		ledger.RestoreSealed(state.Seal.Ledger, service.getHolderExpiry())
 	}
 	return nil
+}
+
+// encodeStopMarker returns the content of a marker that is valid until the file sealedName is modified or replaced.
+func encodeStopMarker(fileSystem vfs.FS, sealedName string) ([]byte, error) {
+	info, err := fileSystem.Stat(sealedName)
+	return fmt.Appendf(nil, "%016x\n", info.ComputeStamp()), err
+}
+
+// createFirstStopMarker validates the first seal of a node whose FirstStartFile has just been written.
+func createFirstStopMarker(fileSystem vfs.FS) error {
+	content, err := encodeStopMarker(fileSystem, FirstStartFile)
+	if err := errors.Join(err, fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(fileSystem, stateDirectory+"/"+stopMarkerName, content)
 }
 
 func buildFirstSeal(view *View) cleanstop.Seal {
@@ -87,9 +109,6 @@ func buildFirstSeal(view *View) cleanstop.Seal {
 // The node then asks its panel to confirm that. It must precede the node's first message, and calls digestKeys only if there is a seal.
 func (s *Sealer) OpenSeal(digestKeys func() cleanstop.KeyDigest) bool {
 	if s.loaded == nil {
-		return false
-	}
-	if s.isFirstStart && s.service.SaveTable() != nil { // Only a saved table invalidates a first seal.
 		return false
 	}
 	keys := digestKeys()
@@ -117,7 +136,11 @@ func (s *Sealer) Seal(store StoreSummary) error {
 	if err := s.service.SaveTable(); err != nil {
 		return err
 	}
-	return s.marker.replaceState(savedState{})
+	content, err := encodeStopMarker(s.marker.fs, s.service.state.tableFile.name)
+	if err != nil {
+		return err
+	}
+	return s.marker.account.ReplaceFile(s.marker.fs, s.marker.name, content, &s.marker.size)
 }
 
 // buildSeal returns nil unless the process has stopped as a present member. The caller holds the mutex of service.

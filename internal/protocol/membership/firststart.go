@@ -26,7 +26,10 @@ func formatFirstStart(key identity.PrivateKey) string {
 
 // CreateFirstStartFile marks the node with key, whose data directory is fileSystem, as new.
 func CreateFirstStartFile(fileSystem vfs.FS, key identity.PrivateKey) error {
-	return vfs.ReplaceFile(fileSystem, FirstStartFile, []byte(formatFirstStart(key)+"\n"))
+	if err := vfs.ReplaceFile(fileSystem, FirstStartFile, []byte(formatFirstStart(key)+"\n")); err != nil {
+		return err
+	}
+	return createFirstStopMarker(fileSystem)
 }
 
 // isFor reports whether f, the FirstStartFile, exists and is that of key.

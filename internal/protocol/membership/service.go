@@ -177,7 +177,7 @@ func New(config Config) (*Service, error) {
 		s.enterGeneration(snapshot)
 	}
 	s.sealer.updatePanels()
-	if saved.Authority == nil && !s.sealer.isFirstStart {
+	if saved.Authority == nil {
 		s.state.requestSave() // The saved table is what ties the directory to this network.
 	}
 	return s, nil

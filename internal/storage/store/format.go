@@ -228,7 +228,7 @@ type logContent struct {
 	catalog             map[salt]catalogEntry
 	isComplete          bool
 	generations         generationsByID
-	stamps              map[salt]fileStamp
+	stamps              map[salt]vfs.Stamp
 	epochs              []logEpochID
 	// isSuperseded reports that the file has tombstones, which are disabled, from before the current epoch.
 	isSuperseded bool
@@ -268,7 +268,7 @@ func (c logContent) mayLackTombstones(owner salt) bool {
 func parseLog(log, restored []byte) logContent {
 	content := logContent{
 		tombstones: map[salt][]extent{}, correctedTombstones: map[salt][]extent{},
-		tornGaps: map[salt][]extent{}, lostGaps: map[salt][]extent{}, catalog: map[salt]catalogEntry{}, stamps: map[salt]fileStamp{},
+		tornGaps: map[salt][]extent{}, lostGaps: map[salt][]extent{}, catalog: map[salt]catalogEntry{}, stamps: map[salt]vfs.Stamp{},
 	}
 	for offset, correctionCount := 0, 0; offset+tombstoneSize <= len(log); offset += tombstoneSize {
 		encoded := log[offset:][:tombstoneSize]
@@ -305,7 +305,7 @@ func (c *logContent) addRecord(encoded []byte, tombstones map[salt][]extent) boo
 	case kind == logSegment:
 		c.catalog[owner] = c.catalog[owner].merge(catalogEntry{isListed: true, isSealed: first&sealedFlag != 0, isRecovered: first&recoveredFlag != 0, dataEnd: second})
 	case kind == logStamp:
-		c.stamps[owner] = fileStamp(first)<<32 | fileStamp(second)
+		c.stamps[owner] = vfs.Stamp(first)<<32 | vfs.Stamp(second)
 	case kind == logEpoch:
 		c.epochs = append(c.epochs, logEpochID(owner))
 	case kind == logGeneration:

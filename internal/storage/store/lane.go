@@ -183,7 +183,7 @@ func (l *lane) sealSegment() {
 	_ = l.writer.file.Close()
 	l.writer = nil
 	s.mutex.Lock()
-	sealed.state, sealed.lane, sealed.footerSpans, sealed.stamp = stateSealed, nil, spans, computeStamp(info)
+	sealed.state, sealed.lane, sealed.footerSpans, sealed.stamp = stateSealed, nil, spans, info.ComputeStamp()
 	if err == nil {
 		s.setCharge(sealed, sealed.computeFileBytes()-sealed.punchedBytes)
 	}

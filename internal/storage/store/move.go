@@ -203,6 +203,6 @@ func (s *Store) verifyOutput(output *segment) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	output.stamp = computeStamp(info)
+	output.stamp = info.ComputeStamp()
 	return nil
 }

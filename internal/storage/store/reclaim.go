@@ -239,7 +239,7 @@ func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) er
 	default:
 		s.setCharge(target, target.chargedBytes-holes.getLength())
 	}
-	target.stamp = computeStamp(info)
+	target.stamp = info.ComputeStamp()
 	target.punched, target.punchedBytes = punched, target.punchedBytes+holes.getLength()
 	s.layoutVersion++
 	s.rewriteSignal.Notify()

@@ -323,7 +323,7 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 		}
 	}
 	loaded.dataEnd, loaded.footerSpans = content.dataEnd, content.footerSpans
-	loaded.stamp, loaded.loggedStamp = computeStamp(info), l.logContent.stamps[loaded.salt]
+	loaded.stamp, loaded.loggedStamp = info.ComputeStamp(), l.logContent.stamps[loaded.salt]
 	loaded.setUnreadable(content.unreadable)
 	if len(content.unreadable) > 0 {
 		loaded.footerSpans = nil // An unreadable footer block must not be taken for a free one.

@@ -63,7 +63,7 @@ type segment struct {
 	// mayBeTruncated reports that Open found no footer of the segment's writer, so the complete file may have entries after dataEnd. It is constant after Open.
 	mayBeTruncated bool
 	// stamp is that of the file after the store's latest change. Writing loggedStamp also takes tombstoneLog.mutex.
-	stamp, loggedStamp fileStamp
+	stamp, loggedStamp vfs.Stamp
 	// isScanned reports that Open has verified every entry instead of reading a footer.
 	isScanned bool
 	// isAbandoned marks a rewrite that never got its final name.

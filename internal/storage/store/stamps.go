@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
@@ -19,14 +17,7 @@ import (
 // minVerificationPause limits the retries of the verifier while the process lacks descriptors.
 const minVerificationPause = time.Millisecond
 
-// fileStamp differs after any program has modified or replaced a file.
-type fileStamp uint64
-
-func computeStamp(info vfs.FileInfo) fileStamp {
-	return fileStamp(xxhash.Sum64(byteOrder.AppendUint64(byteOrder.AppendUint64(nil, info.ID.Inode), uint64(info.ChangeTime))))
-}
-
-func appendStamp(buffer []byte, owner salt, stamp fileStamp) []byte {
+func appendStamp(buffer []byte, owner salt, stamp vfs.Stamp) []byte {
 	if stamp == 0 {
 		return buffer
 	}
@@ -36,7 +27,7 @@ func appendStamp(buffer []byte, owner salt, stamp fileStamp) []byte {
 // stampUpdate is the next logged stamp of a segment.
 type stampUpdate struct {
 	owner *segment
-	stamp fileStamp
+	stamp vfs.Stamp
 }
 
 // listStampUpdates returns the stamps that may be logged, and are not yet. The caller holds the mutex.

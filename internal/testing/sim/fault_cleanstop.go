@@ -42,11 +42,11 @@ func (s *simulation) rebootMembers(members []*member) {
 	s.restartAfter(s.drawOutage(), members...)
 }
 
-// backUpAtCleanStop restarts members, and returns the disks that they had while stopped.
+// backUpAtCleanStop restarts members, and returns snapshots of the disks that they had while stopped, with their stamps.
 func (s *simulation) backUpAtCleanStop(members []*member) (backups []*memfs.FS) {
 	s.stopCleanly(members...)
 	for _, m := range members {
-		backups = append(backups, m.disk.fs.CloneDurable())
+		backups = append(backups, m.disk.fs.Clone())
 	}
 	s.restartAfter(0, members...)
 	return backups

@@ -109,7 +109,7 @@ func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
 		}, voting.DiskSuspect},
 		"disk put back after another one": {func(f *guardFixture, m *member) {
 			f.stopCleanly(m)
-			sealed := m.disk.fs.CloneDurable()
+			sealed := m.disk.fs.Clone()
 			f.wipeDisk(m)
 			f.restartAfter(0, m)
 			runAndWrite(f)
@@ -125,9 +125,9 @@ func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
 			older := m.disk.fs.CloneDurable()
 			runAndWrite(f)
 			f.stopCleanly(m)
-			mixed := m.disk.fs.CloneDurable()
-			copyDirectory(mixed, older, membershipDirectory)
-			f.restoreSnapshot(m, older)
+			mixed := m.disk.fs.Clone()
+			copyDirectory(older, mixed, storeDirectory)
+			f.restoreSnapshot(m, mixed)
 		}, voting.DiskSuspect},
 		"crash before the first heartbeat": {func(f *guardFixture, m *member) {
 			f.stopCleanly(m)
@@ -214,24 +214,56 @@ func TestSealedBackupsDoNotHideAStoppedHolder(t *testing.T) {
 	}
 }
 
+// readAfterRestoreOfOthers saves a record, stops every member, and starts all but one holder on the disk that getBackup returns.
+// It returns an error if the record is then not found.
+func (f *guardFixture) readAfterRestoreOfOthers(getBackup func(index int) *memfs.FS) error {
+	holder, written := f.nearest[0], f.createRecordInGroup()
+	f.checkConvergence()
+	f.callThrough(holder, f.writeRecord, written)
+	f.stopCleanly(f.nearest...)
+	written.savedAt = 0 // The run's own check would end it.
+	for index, m := range f.nearest[1:] {
+		f.restoreSnapshot(m, getBackup(index+1))
+	}
+	f.restartAfter(0, f.nearest[1:]...)
+	f.sleep(2 * settleDuration)
+	if err := f.readThrough(f.getFarthest(), written.Key); errors.Is(err, api.ErrNotFound) {
+		return fmt.Errorf("the read of a record on the stopped %v returned: %w", holder, err)
+	}
+	return nil
+}
+
+func TestCopiesOfOneCleanStopDoNotHideAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		backups := f.backUpAtCleanStop(f.nearest)
+		err := f.readAfterRestoreOfOthers(func(index int) *memfs.FS {
+			copyDirectory(backups[index].Clone(), backups[index], membershipDirectory)
+			return backups[index]
+		})
+		f.require(err == nil, "%v", err)
+	})
+}
+
+func TestCopiesOfNewFoundersDoNotHideAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		err := f.readAfterRestoreOfOthers(func(index int) *memfs.FS {
+			backup := memfs.New(1)
+			requireSuccess(membership.CreateFirstStartFile(backup, f.nearest[index].key))
+			content, err := vfs.ReadFile(backup, membership.FirstStartFile)
+			requireSuccess(errors.Join(err, vfs.ReplaceFile(backup, membership.FirstStartFile, content)))
+			return backup
+		})
+		f.require(err == nil, "%v", err)
+	})
+}
+
 // Every running disk and every message is as after a clean restart with one member missing, where 404 is right.
-func TestKnownBugBackupsOfOneCleanStopHideAStoppedHolder(t *testing.T) {
+func TestKnownBugSnapshotsOfOneCleanStopHideAStoppedHolder(t *testing.T) {
 	t.Parallel()
 	runKnownBug(t, "snapshots-of-one-time", guardMemberCount, func(f *guardFixture) error {
-		holder, written := f.nearest[0], f.createRecordInGroup()
 		backups := f.backUpAtCleanStop(f.nearest)
-		f.checkConvergence()
-		f.callThrough(holder, f.writeRecord, written)
-		f.stopCleanly(f.nearest...)
-		written.savedAt = 0 // The run's own check would end it.
-		for index, m := range f.nearest[1:] {
-			f.restoreSnapshot(m, backups[index+1])
-		}
-		f.restartAfter(0, f.nearest[1:]...)
-		f.sleep(2 * settleDuration)
-		if err := f.readThrough(f.getFarthest(), written.Key); errors.Is(err, api.ErrNotFound) {
-			return fmt.Errorf("the read of a record on the stopped %v returned: %w", holder, err)
-		}
-		return nil
+		return f.readAfterRestoreOfOthers(func(index int) *memfs.FS { return backups[index] })
 	})
 }
