@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/lab/emulation"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
@@ -64,7 +63,9 @@ func (p Prune) createSurplus(ctx context.Context, c *cluster) error {
 	if err != nil || !p.IsCacheCold {
 		return err
 	}
-	unix.Sync() // Dirty pages cannot be evicted.
+	if err := vfs.SyncFilesystem(c.session.directory); err != nil { // Dirty pages cannot be evicted.
+		return err
+	}
 	return visitNodes(nodes, maxParallelCalls, func(_ int, current *node) error { return emulation.EvictPageCache(current.dataDirectory) })
 }
 

@@ -12,11 +12,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/partition"
@@ -198,6 +197,8 @@ func (c *Cluster) selectHost(state *manifest, host string) error {
 	if err := runParallel(entries, c.installNetworkFile); err != nil {
 		return err
 	}
-	unix.Sync() // The copy of the directory has to survive a power loss.
+	if err := vfs.SyncFilesystem(c.directory); err != nil { // The copy of the directory has to survive a power loss.
+		return err
+	}
 	return c.writeManifest(state)
 }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -120,4 +121,14 @@ func (f osFile) ReserveMetadata(size int64) error {
 		}
 		return err
 	})
+}
+
+// SyncFilesystem writes all modified data of the filesystem that has path. Unlike sync(2), it waits for no other filesystem.
+func SyncFilesystem(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
 }
