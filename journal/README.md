@@ -390,8 +390,6 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The audit accused a rejoined member that had archived its oldest log file](bugs/rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](bugs/relayed-leases.md)
 - [A restart during a slow repair stops some writes for a minute on 32 rings](bugs/repair-delays-catch-up-on-many-rings.md)
-- [A repair under a low upload limit sends several times its size (open)](bugs/repair-repeats-under-a-low-upload-limit.md)
-- [A restart during a slow repair stops some writes for a minute on 32 rings (open)](bugs/repair-delays-catch-up-on-many-rings.md)
 - [A repair under a low upload limit sends several times its size](bugs/repair-repeats-under-a-low-upload-limit.md)
 - [Restarts around a later eviction raise an alarm for a repaired one](bugs/restart-drops-the-history-of-a-repaired-eviction.md)
 - [A restart of all members during a restore raised `possible_loss` for an old eviction](bugs/restart-during-a-restore.md)

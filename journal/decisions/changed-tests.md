@@ -125,3 +125,5 @@ A model that had written none of the changes read the diff of every existing tes
 | Tests of the tombstone archive, the slow-log breaker, spaced probes and the timeout of a challenge were removed | Accepted | Those mechanisms are gone. Their successors, and the archive's migration, have tests. |
 | `TestDeletionNeedsPruneLogAtItsPath`, `TestEachAuditDrawsNewNonce` block another sync | Same | Each still detects its mutation. |
 | The other removed known issues; notaries; `TestPutContinuesAfterAnyFailureOfOneFile`, `TestExportQuotesStoredNames` | Same or stricter | Each issue has a regression test, or a narrower row. The last two changed only their set-up, for batches and resumed exports. |
+
+**Not reviewed.** The mutation "restart drops the history hint" survived its simulator script, whose writes now succeed without the hint. A unit test detects it instead, so the hint may be superseded.

@@ -98,7 +98,8 @@ func (c domainChoice) raiseRepairs(scores []float64, entries []ringEntry) []floa
 	for rank := range len(entries) + quorum.GroupSize - 1 {
 		domain := c.bySlot[entries[wrapRank(rank, len(entries))].slot]
 		firstRank := int(latestRanks[domain][0]) - 1
-		latestRanks[domain] = [...]int32{latestRanks[domain][1], int32(rank + 1)}
+		copy(latestRanks[domain][:], latestRanks[domain][1:])
+		latestRanks[domain][MaxDomainMemberCount-1] = int32(rank + 1)
 		if rank-firstRank < quorum.GroupSize && firstRank >= 0 && firstRank < len(entries) && domain != 0 && domain != c.newcomer {
 			for gapRank := firstRank; gapRank < rank; gapRank++ {
 				scores[wrapRank(gapRank, len(entries))] *= repairFactor
