@@ -56,6 +56,17 @@ A request in flight polls and sets timers, while a waiting one sleeps, so a shor
 The generator holds at most 8,192 requests, which is 2 s of queue, so most of the excess waits in it and is never refused.
 Admission takes 2.9 to 3.6% of a node's CPU time at the peak, against 2.6% before. The whole upload took 0.50 to 0.51 ms, against 0.50 to 0.53.
 
+Alternating runs of `bench upload` on 8 nodes, and of `home` and `return` on 10 and 12 emulated machines with 100 to 150 MB each, on the same 3 cores. Other work used them too, most in the first pair, so **these do not separate the designs**. No request failed.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Uploads per second of 256 KiB; of 4 MiB | 311, 300; 14.8, 15.5 | 215, 307; 10.4, 16.6 |
+| `home`: link fraction; read p99, ms; upload p99, ms | 0.71, 0.80; 802, 475; 1,373, 1,136 | 0.60, 0.74; 982, 604; 2,126, 1,151 |
+| The same with 20 Mbit/s uplinks, all void | 0.48, 0.63; 1,960, 1,981; 5,983, 3,499 | 0.62; 2,156; 4,234 |
+| `return`, both void: seconds; read p99, ms | 7.8; 813 | 10.6; 1,481 |
+
+`home` and `return` were worse in each pair, but so was the generator's own delay, by 1.4 to 2.3 times. They need a quiet machine. Two further runs of the new build did not get past the start of their nodes, for a reason that I did not find.
+
 ## What each change gains, and what failed
 
 - **Overtaking by send time.** A burst has one send time in the simulator, so its first reply overtook all of it, and the rate came out at 43%. Messages are numbered.
