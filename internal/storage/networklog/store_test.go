@@ -1,6 +1,7 @@
 package networklog
 
 import (
+	"fmt"
 	"path"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 var (
@@ -44,6 +46,20 @@ func writeLogs(t *testing.T, logCount int64) Store {
 		}
 	}
 	return store
+}
+
+// An audit requires every log of the last 25 days that another notary has witnessed.
+func TestKnownBugSmallNotaryRemovesRecentLogs(t *testing.T) {
+	const logCount = 5
+	store := writeLogs(t, logCount)
+	if err := store.RemoveExpired(90*24*time.Hour, 4*vfs.BlockSize); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	if files := must(store.ListFiles()); len(files) < logCount {
+		err = fmt.Errorf("%d of %d logs of one hour each remain", len(files), logCount)
+	}
+	knownbug.Expect(t, "small-notary-removes-recent-logs", err)
 }
 
 func TestRemoveExpired(t *testing.T) {
