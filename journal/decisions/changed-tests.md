@@ -98,17 +98,17 @@ Six mutations survived once distant holders listed their keys and the overload r
 | An eviction on 10 votes | A collector now waits 30 s for signatures, which outlasted the test. | The test checks again 25 s later. |
 | The periodic check under congestion | A second rule postpones it too. | The mutation removes both. |
 
-## Since adc5004
+## From adc5004 to 09a56379
 
 A model that had written none of the changes read the diff of every existing test, check, mutation and promise, and each later edit of a new test. No scenario file, exemption rate or linter rule changed. A verdict without numbers rests on reading alone.
 
 | Change | Verdict | Evidence and action |
 | --- | --- | --- |
 | `TestOneFalseSizeDoesNotInflateTheShare` tests the median of 3 answers, not of the pieces | **Weaker; hid a bug** | A single answer decides if the others come over 0.5 s later. With 0.7 s, a liar made the share of an archive of 200 tiny records look like 6.6 TB, and the join waited for the next measurement. `TestKnownBugEarlyFalseSizeDelaysAJoin` shows it. |
-| The known issue of a shared, saturated link was removed | **Partly open; restored** | Its test now allows 429 for half of the reads, which the link's rate justifies. But the row also had lost votes and late pruning, and the scenario that showed them has not run again. |
+| The known issue of a shared, saturated link was removed | **Partly open** | Its test now allows 429 for half of the reads, which the link's rate justifies. But the row also had lost votes and late pruning, and the scenario that showed them has not run again. |
 | `TestRestoredGroupLearnsOfDistantHolders` no longer tracked its record | **Weaker; restored** | Absent votes are checked again from the holders' return, and it passes. Between their eviction and return, P3 allows 404, as it did in a6acd1e. |
 | `TestSilentHolderIsReplaced` lost the holder that only the successor cannot reach | **Narrower; restored** | It passes. |
-| Four mutations are detected by a unit test, no longer by a script: concurrent steps back, the addresses of revoked members, canceled polls, and the backlog of a saved write | **Weaker; stated** | Each rule is pinned, and the scripts remain, but nothing shows that they need the rule. |
+| Five mutations are detected by a unit test, no longer by a script: the history hint, concurrent steps back, the addresses of revoked members, canceled polls, and the backlog of a saved write | **Weaker; stated** | Each rule is pinned, and the scripts remain, but nothing shows that they need the rule. |
 | `TestBurstIsAdmittedByLinkRate`: 1 more transfer and 1 more second. `TestWriteWaitsOnlyForItsOwnQuorum`: 2.5 s, not 2. | **Looser rule; accepted** | A waiting request may now overrun its deadline by a fifth of its wait. With the old limits the first fails: 11 transfers in 18.5 s, against a request timeout of 25 s. |
 | `TestDeferralEnds` pauses 3 holders, not 1. `TestPausesCauseFewTransfers` reverses its assertion. | **Looser rule; accepted** | A silent holder now counts until its eviction. New tests bound that time, and the mutation with 5 holders remains. |
 | `TestNewcomersRepairBrokenSpans`: one broken span on 1 and 2 rings, not a loss of 30% on 1 and 4 | **Narrower; stated** | The feature is new in this release. Nothing tests a repair after a wide loss. |
@@ -124,6 +124,8 @@ A model that had written none of the changes read the diff of every existing tes
 | `TestUnconfirmedProverDoesNotMakeRecordSaved` waits for 5 copies | Same | It waits up to 2 s more for its precondition, and still requires 5 provers and "not saved". |
 | Tests of the tombstone archive, the slow-log breaker, spaced probes and the timeout of a challenge were removed | Accepted | Those mechanisms are gone. Their successors, and the archive's migration, have tests. |
 | `TestDeletionNeedsPruneLogAtItsPath`, `TestEachAuditDrawsNewNonce` block another sync | Same | Each still detects its mutation. |
+| `TestTwiceTheLoadGivesSteadyThroughputAndEarlyRefusals` measures from the first success to the last | **Slightly weaker, with cause** | One sync ends up to 5 s of writes, so a fixed interval was off by up to 14%. A stall of up to 10 s at the ends of the 30 s now goes unseen. The limits are unchanged. |
+| The seal tests restore snapshots that keep their stamps | Same | A copy now voids the seal, and would not reach the rules that they test. Copies have two tests and mutations of their own, and the limit is narrower. |
 | The other removed known issues; notaries; `TestPutContinuesAfterAnyFailureOfOneFile`, `TestExportQuotesStoredNames` | Same or stricter | Each issue has a regression test, or a narrower row. The last two changed only their set-up, for batches and resumed exports. |
 
 **Not reviewed.** The mutation "restart drops the history hint" survived its simulator script, whose writes now succeed without the hint. A unit test detects it instead, so the hint may be superseded.
