@@ -129,3 +129,5 @@ A model that had written none of the changes read the diff of every existing tes
 | The other removed known issues; notaries; `TestPutContinuesAfterAnyFailureOfOneFile`, `TestExportQuotesStoredNames` | Same or stricter | Each issue has a regression test, or a narrower row. The last two changed only their set-up, for batches and resumed exports. |
 
 **Not reviewed.** The mutation "restart drops the history hint" survived its simulator script, whose writes now succeed without the hint. A unit test detects it instead, so the hint may be superseded.
+
+The mutation "a copy keeps the slot of its ring" survived, because its writes recovered within the test's 15 s. The test now allows 6 s. Without the mutation it passes with 1 s, and with it fails with 10.

@@ -32,9 +32,9 @@ func (f *guardFixture) writeRecordsInBatches(count, size int) {
 }
 
 // writeAfterRestartDuringRepair evicts one of 8 members on ringCount rings, and restarts the others while they fetch slowly.
-// It returns an error if writes fail 15 s later, and requires that none fails before the restart or after the repair.
+// It returns an error if writes fail 6 s later, and requires that none fails before the restart or after the repair.
 func writeAfterRestartDuringRepair(t *testing.T, ringCount int) (symptom error) {
-	const writeCount, catchUpTimeout = 50, 15 * time.Second
+	const writeCount, catchUpTimeout = 50, 6 * time.Second
 	result := runScript(1, Options{}, func(s *simulation) {
 		s.startRingNetwork(ringCount, groupSize+1, time.Minute)
 		f, evicted, remaining := &guardFixture{simulation: s}, s.members[0], s.members[1:]
