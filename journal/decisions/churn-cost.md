@@ -69,6 +69,9 @@ A non-blocking socket never waits, and a transfer of over 16 KiB still makes an 
 | With the first six changes; 200 | 25.5 | 86; 122 | 35% | 51 | 101 |
 | All but that of the round trips; 175 | 21.7 | 49; 74 | 15% | 54 | 38 |
 | d5e91e9, with all; 360 | **Collapsed** | | | | **8,896** |
+| 7316e22, with more memory; 210, valid | 18.7 | 30; 47 | 11% | 43 | |
+| The same, valid | 19.5 | 28; 49 | 12% | 43 | |
+| The same, valid | 18.1 | 19; 46 | 7% | 41 | |
 
 In the first run the convoy lasted from the second minute on. In the second, at most 35 threads waited for the disk in a sample. The faster start is that of the founders' clean first start.
 
@@ -77,6 +80,7 @@ After 140 s, at most 30 nodes reported within a second that they vote. The disk 
 
 That user time suggests the collector. Under the devnet's limit of 64 MiB, a healthy node collected every 8.5 s, after 11 MB, so an overload that adds 10 MB of live heap leaves it no headroom.
 Crowded nodes now share two thirds of the memory, not half. **That was not measured by itself.**
+In the three valid runs the sampled surplus was still rising at the end, at about 5,000 records. `bench reclaim` ran between them, and took 6.6, 14.7 and 7.1 s, with an upload p99 of 90, 536 and 69 ms. The slow run's hand-off took 8.6 s, for an unknown reason.
 
 `GOMEMLIMIT=64MiB fenwick bench events --seed 1 --rounds 2 --idle 40s` at d5e91e9, on 10 busy cores. **The targets of 6 CPU-seconds are missed, and only an eviction meets that of 6,000 calls.**
 
