@@ -131,3 +131,6 @@ A model that had written none of the changes read the diff of every existing tes
 **Not reviewed.** The mutation "restart drops the history hint" survived its simulator script, whose writes now succeed without the hint. A unit test detects it instead, so the hint may be superseded.
 
 The mutation "a copy keeps the slot of its ring" survived, because its writes recovered within the test's 15 s. The test now allows 6 s. Without the mutation it passes with 1 s, and with it fails with 10.
+
+**Still weaker, by a further review against a6acd1e.** `check_messages.go` in the simulator skips an OK reply to a challenge whose request or list does not decode, which used to fail the run. It credits no prover, so the check of P4 is intact.
+The simulated operator also accepts the loss of an alarmed range, which needs no destroyed member and so can hide a false alarm.
