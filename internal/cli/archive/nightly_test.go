@@ -135,8 +135,12 @@ func TestExportResumes(t *testing.T) {
 	must(0, os.Symlink("sub/large", "input/link"))
 	root := f.importPath(t, "input", ImportOptions{})
 	failingKey := record.ComputeKey([]byte(large[failingIndex*tree.ChunkBytes:][:tree.ChunkBytes]))
+	// The read-ahead of the failed export can outlive it, so the test never replaces BeforeRead.
+	var readCount atomic.Int64
+	var isRepaired atomic.Bool
 	f.node.BeforeRead = func(key record.Key) error {
-		if key == failingKey {
+		readCount.Add(1)
+		if key == failingKey && !isRepaired.Load() {
 			return api.ErrUnavailable
 		}
 		return nil
@@ -148,8 +152,7 @@ func TestExportResumes(t *testing.T) {
 	partial := must(os.OpenFile(must(filepath.Glob("output/sub/" + outputfile.TemporaryPrefix + "*"))[0], os.O_WRONLY, 0))
 	must(partial.WriteAt([]byte("damage"), 70*tree.ChunkBytes+1))
 	must(0, partial.Close())
-	var readCount atomic.Int64
-	f.node.BeforeRead = func(record.Key) error { readCount.Add(1); return nil }
+	isRepaired.Store(true)
 	for _, maxReadCount := range []int64{chunkCount - 70 + 20, 10} {
 		readCount.Store(0)
 		must(0, Export(t.Context(), f.gateway, f.resetConsole(), root, "output"))
