@@ -1,4 +1,4 @@
-// Command fenwick-check tests Fenwick's promises from outside the product. See docs/promises.md.
+// Command fenwick-check tests Fenwick's promises from outside the product. See docs/testing.md.
 package main
 
 import (

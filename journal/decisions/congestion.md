@@ -95,7 +95,7 @@ Reads, writes, transfers and large audits do not depend on it.
 | The periodic check | On time | Waits 2,048*c*, up to 4 minutes |
 | [Health probes](../../docs/health.md) per round | Up to 128 | 8 |
 | Table exchanges | With each member that differs | One per 4*c* |
-| [Small audits](../../docs/pruning.md) at a time | Up to 256 MiB | 2 |
+| [Small audits](../../docs/timing.md#audits) at a time | Up to 256 MiB | 2 |
 
 The same work yields while most small writes and queries take over 0.5 s, because pings miss slow syncs.
 All nodes react to a change before they can measure its congestion, so a node also limits the members with an unanswered query: at first to one per 1.25 s of a lease.

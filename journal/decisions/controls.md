@@ -30,3 +30,12 @@ Both default runs of the first table were void by read p99 too. A wave this shor
 
 The two switches put benchmark code into the pruner; 5cea164 is the last commit that has them. They are now edits in `test/mutation/control_test.go`, built with `go build -overlay`.
 With 30,000 records on 8 cores, one run each, `reclaim` took 2.0 s and `starvation --hold-pruning` 2.9 s. The serial and the fixed-order build had not finished them after 15 s.
+
+## Commands
+
+The control for `starvation` needs `--hold-pruning`, so that all surplus competes at once:
+
+```sh
+go test ./test/mutation -run TestControls -control-dir "$PWD"   # builds fenwick-fixed-order and fenwick-serial-audits
+fenwick bench starvation --hold-pruning --records 60000 --baseline 1s --timeout 15s --binary ./fenwick-fixed-order   # times out
+```

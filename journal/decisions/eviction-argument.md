@@ -62,7 +62,7 @@ Those founders count only while they outnumber the pending members, which could 
 
 Members that are revoked behind a partition go on acknowledging writes until they learn of it. So every node keeps the last addresses of revoked members, and once per lease sends their revocations to up to 4 that follow it on the ring.
 A revoked node then **hands over** its records: it names a member to the revoked nodes that are connected to it, takes the groups from the table of a random member, offers its keys to each member of their groups, and sends the records that the member lacks, starting with those that no member has.
-It has an alarm until all 7 members have every record and no part of its disk is unreadable, and for at least a lease duration. If its start found a store file missing or truncated, or one is put back later, the alarm lasts until a restart. The receiver verifies each hash, and accepts at most 1/32 of its capacity from one revoked key. It saves that count before it stores a record, so only [its operator](../../docs/operating.md#run-a-networks-authority) renews the allowance. A revoked node is no source, and no vote of it counts.
+It has an alarm until all 7 members have every record and no part of its disk is unreadable, and for at least a lease duration. If its start found a store file missing or truncated, or one is put back later, the alarm lasts until a restart. The receiver verifies each hash, and accepts at most 1/32 of its capacity from one revoked key. It saves that count before it stores a record, so only [its operator](../../docs/recovery.md#revoke-members) renews the allowance. A revoked node is no source, and no vote of it counts.
 
 ## Confirmation
 

@@ -109,7 +109,7 @@ The journal has the setups of [`home`](home-links.md),
 
 ## Against Garage 2.2.0
 
-[`scripts/compare-garage.sh`](../../docs/benchmark-method.md#side-by-side-with-garage) at a0466bd, 3 alternating runs on 16 cores of a shared machine, with `--duration 5s` and `prune --records 200000`.
+[`scripts/compare-garage.sh`](../../docs/benchmark-method.md#requests) at a0466bd, 3 alternating runs on 16 cores of a shared machine, with `--duration 5s` and `prune --records 200000`.
 The targets are 10 times the uploads, 5 times the reads and 20 times the deletions. Garage's rates exclude its wait of 625 s.
 
 | At 4 KiB | Fenwick (range) | Garage (range) | Ratio (worst) |

@@ -136,7 +136,7 @@ After 6d52067 the daemon changed only in an alarm about IPv6. The runs of 1c66dc
 | `soak.toml` on 32 rings | 6d52067 | 45,625 acknowledged writes, 321,307 reads and 342,987 deletions | 0 |
 | All 30 scenarios on 1 ring | 6d52067 | 113,683 acknowledged writes, 281,790 reads and 223,323 deletions | 0 |
 | The 28 without an upgrade, on 32 rings | dc32e23 | 104,592 acknowledged writes, 264,909 reads and 194,812 deletions | 0 |
-| 10,000 [simulator](../../docs/simulator.md) seeds on 32 rings | 6d52067 | 5,000 with a forced membership fault | **1 seed** |
+| 10,000 [simulator](../../docs/testing.md#the-simulator) seeds on 32 rings | 6d52067 | 5,000 with a forced membership fault | **1 seed** |
 | 10,000 seeds on 1, 2 or 4 rings | 6d52067 | 5,000 with a forced membership fault | 0 |
 | `soak.toml` on 1 ring | 1c66dc2 | 44,967 acknowledged writes, 317,976 reads and 542,227 deletions | 0 |
 | 8 scenarios on 32 rings, full-size, at 80 ms and 1% loss, on 5 cores | 1c66dc2 | 2,783 acknowledged writes, 62,607 reads and 6,645 deletions | **P6 and P7 in 4 runs, and P2 in 2 of them**, with a saturated link emulator |

@@ -112,8 +112,8 @@ A displaced node computes its own digests while it hands off records of 16 KiB o
 
 A node reads for one challenge at a time, in order of arrival, or for two above 400 MB/s. Each read also serves the challenges that were waiting for the same records when it began.
 The scattered records of all waiting small audits, mostly recent uploads, are read together.
-Challenges of up to 8 MiB have a second queue. After each 8 MiB, other background work gets [its share](../../docs/architecture.md#background-work) of the disk.
-A small audit waits up to 100 ms for another write to replace its [disk probe](../../docs/disk-checks.md).
+Challenges of up to 8 MiB have a second queue. After each 8 MiB, other background work gets [its share](../../docs/timing.md#congestion) of the disk.
+A small audit waits up to 100 ms for another write to replace its [disk probe](../../docs/storage.md#disk-checks).
 
 A prover answers "busy" if it could not start within 37 s or finish by the pruner's deadline, or if the same pruner has a third of that queued.
 

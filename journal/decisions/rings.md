@@ -96,4 +96,4 @@ In the profile after the first change, the comparisons of joins took 24% and the
 ## Choice of positions at 7316e22
 
 The protocol is correct for any positions, and the authority chooses them for balance. Founders are evenly spaced, in a different order on each ring.
-A newcomer goes in the middle of a wide gap in a sparse neighbourhood, away from its neighbours on other rings and from its [failure domain](../../docs/failure-domains.md). A member evicted in the last 7 days counts as present: if a newcomer took its gaps and it returned, the two would be neighbours on most rings.
+A newcomer goes in the middle of a wide gap in a sparse neighbourhood, away from its neighbours on other rings and from its [failure domain](../../docs/authority.md#failure-domains). A member evicted in the last 7 days counts as present: if a newcomer took its gaps and it returned, the two would be neighbours on most rings.

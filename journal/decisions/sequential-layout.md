@@ -139,7 +139,7 @@ So do uploads to ranges gained in the last 3 days, which a returning member is l
 
 ### How records are read
 
-Proofs and hand-off read in disk order. Proofs [bypass the page cache](../../docs/disk-checks.md#assumptions) and keep two reads of 3 MiB queued. On a hard disk they pause for uploads, in at most half of the time. Hand-off keeps 3 to 6 MiB requested. On Linux the kernel's readahead is off for segments, because it would read past the end of every run. The first part of a large record prefetches the rest.
+Proofs and hand-off read in disk order. Proofs [bypass the page cache](../../docs/storage.md#disk-checks) and keep two reads of 3 MiB queued. On a hard disk they pause for uploads, in at most half of the time. Hand-off keeps 3 to 6 MiB requested. On Linux the kernel's readahead is off for segments, because it would read past the end of every run. The first part of a large record prefetches the rest.
 
 ### Sorting and merging
 

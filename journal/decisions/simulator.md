@@ -168,7 +168,7 @@ With the node of commit f47ad83, the 6,400 seeds from 50,000,001 failed no check
 - **Network.** Each message has its own delay, and can be lost or cut off in one direction.
 - **Disk.** Every operation takes time and is a crash point. A power loss keeps a random part of what is unsynced. On a failed device, whatever the kernel can do from memory still succeeds. An open file outlives its name.
 
-A disk holds what a restart would find: synced files that still have their names, and nothing while its device has failed. They use the store's and the log's own read-only parsers, and their own quorum constants. Random seeds shrink the parts of [large records](../../docs/large-records.md).
+A disk holds what a restart would find: synced files that still have their names, and nothing while its device has failed. They use the store's and the log's own read-only parsers, and their own quorum constants. Random seeds shrink the parts of [large records](../../docs/timing.md#requests).
 
 A run has 8 to 20 members at even or clustered positions, and an `hour` of 1 to 4 minutes. One in a hundred has 26 founders, so that a whole group can be evicted, and as many a real hour.
 Clients write, read and check through random nodes during one or two rounds of up to five overlapping faults. After each round the network must converge, and every record is read back. `-v` lists all faults:

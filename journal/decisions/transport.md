@@ -147,7 +147,7 @@ No message overtakes the bytes in a socket or a relay. So a **send window** of 8
 
 | | Bulk | Parallel |
 | --- | --- | --- |
-| Carries | The dialer's [bulk transfers](../../docs/bulk-transfer.md), so that reads do not wait behind them | Both ends' [parts of reads and uploads](../../docs/large-records.md#parts) |
+| Carries | The dialer's [bulk transfers](../../docs/timing.md#comparisons-and-transfers), so that reads do not wait behind them | Both ends' [parts of reads and uploads](../../docs/timing.md#requests) |
 | Per peer | Up to 6 | 6, and none below a round trip of 5 ms |
 | Dialed by one node | `peers.max_connections` | As many idle ones, the most recently used, and 128 more |
 | Closed | 5 to 20 s after its last call | 2 minutes after its last call, or once its dialer has had no read or write for 15 s. On Linux, also when losses have left its window below that of a new one. |

@@ -14,7 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
-// The steps are those of docs/authority.md.
+// The steps are those of docs/recovery.md.
 func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 	t.Parallel()
 	cluster, backup := startCluster(t, groupSize+3, "1m"), t.TempDir()

@@ -9,7 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 )
 
-// The steps are those of docs/retirement.md.
+// The steps are those of docs/authority.md.
 func TestSnapshotsRetireAMemberThatCanStillReturn(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, groupSize+2, "24s")

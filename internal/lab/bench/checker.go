@@ -15,7 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// timelineAction is one line of the input of `fenwick-check follow`. docs/devnet.md has the format.
+// timelineAction is one line of the input of `fenwick-check follow`. docs/testing.md has the format.
 type timelineAction struct {
 	Kind    string         `json:"kind"`
 	Start   time.Time      `json:"start"`

@@ -1,7 +1,7 @@
 // Package bulk moves many records from several members to one, for hand-off, repair and catch-up.
 //
 // A source reads a batch in its disk order and stages it in memory. The receiver pulls it in parts, under one window for the node
-// and one for each source, which both follow the queueing delay. docs/bulk-transfer.md has the rules, and journal/decisions/bulk-transfer.md the measurements.
+// and one for each source, which both follow the queueing delay. journal/decisions/bulk-transfer.md has the thresholds and the measurements.
 //
 // The package verifies nothing: a record counts as fetched only once the job no longer needs its key.
 package bulk

@@ -3,6 +3,9 @@
 // An entry node counts its own new records, and refuses those past its allowance. Against a modified node, holders
 // sample its new records and report them to its panel, which announces an excess to every member. Those then refuse the
 // node's new records for a period. The package has no task of its own, and sends nothing for a member without an allowance.
+//
+// Samples and announcements are only in memory. A push of a record that no nearby member has counts as an upload, and
+// the pusher keeps the records that are refused.
 package metering
 
 import (

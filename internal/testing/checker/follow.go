@@ -17,7 +17,7 @@ import (
 // followedInventoryRate bounds the key listings per second, which would otherwise be the largest load on a wide cluster.
 const followedInventoryRate = 20
 
-// action is one line of the timeline that Follow reads. docs/devnet.md lists the kinds.
+// action is one line of the timeline that Follow reads. docs/testing.md lists the kinds.
 type action struct {
 	// Interval runs from before the action began until it had taken effect.
 	Interval

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds and runs a campaign of many seeds. See docs/simulator.md.
+# Builds and runs a campaign of many seeds. See docs/testing.md.
 set -euo pipefail
 
 # build_binary writes the simulator's test binary, with SHA-512(public key, message) in place of Ed25519.

@@ -2,7 +2,7 @@ package sim
 
 import "math"
 
-// exemption is a case in which a check does not fail although its plain assertion is false. docs/simulator.md justifies each.
+// exemption is a case in which a check does not fail although its plain assertion is false. journal/decisions/simulator.md justifies each.
 type exemption string
 
 const (

@@ -21,7 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
 
-// Check names an assertion. docs/simulator.md defines each.
+// Check names an assertion. journal/decisions/simulator.md defines each.
 type Check string
 
 // The checks.
