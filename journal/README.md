@@ -299,6 +299,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A displaced member was the fifth faulty holder](bugs/displaced-member-counts-as-faulty.md)
 - [A dual-stack member never learned its router's new IPv4 address](bugs/dual-stack-missed-a-new-ipv4-address.md)
 - [Partly open: an emptied group forgot holders behind the 14 nearest members](bugs/emptied-group-forgets-distant-holders.md)
+- [A killed emulator blocked every `sync` on its machine](bugs/emulator-deadlock.md)
 - [`Range: bytes=-0` got an invalid 206](bugs/empty-suffix-range.md)
 - [The audit passed although an evicted member could not read its log](bugs/evicted-failed-disk-audit.md)
 - [An export could not finish on a slow downlink](bugs/export-fails-on-a-slow-downlink.md)

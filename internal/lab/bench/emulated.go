@@ -208,7 +208,9 @@ func (m *emulatedMachines) restartWithLimits(ctx context.Context) error {
 
 func (m *emulatedMachines) getDiskCounters() (counters []emulation.DiskCounters) {
 	for _, host := range m.hosts {
-		counters = append(counters, host.GetDiskCounters())
+		current, err := host.GetDiskCounters()
+		m.session.report.AddViolation(err)
+		counters = append(counters, current)
 	}
 	return counters
 }

@@ -1,141 +1,103 @@
 package emulation
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
+	"net/rpc"
 	"os"
 	"path/filepath"
-	"syscall"
+	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-const (
-	deviceFileName     = "device"
-	cacheCheckInterval = 20 * time.Millisecond
-)
+const minCacheCheckInterval = 20 * time.Millisecond
 
-// disk is a file that FUSE serves at the speed of model, and the filesystem on it.
+// disk is a filesystem on a device of the disk server.
 type disk struct {
-	fs.Inode
-	model diskModel
-	// image is an unlinked sparse file with the disk's content.
-	image      *os.File
-	sizeBytes  int64
+	server     *rpc.Client
 	mountPoint string
+	limits     atomic.Pointer[DiskLimits]
 	closed     chan struct{}
 }
 
 // mountDisk creates the directory mountPoint and mounts a new filesystem on it. The content takes space beside that directory.
 func mountDisk(mountPoint string, sizeBytes int64) (*disk, error) {
-	if err := os.MkdirAll(mountPoint, 0o755); err != nil {
+	server, err := connectDiskServer()
+	if err := errors.Join(err, os.MkdirAll(mountPoint, 0o755)); err != nil {
 		return nil, err
 	}
-	image, err := os.Create(mountPoint + ".image")
-	if err != nil {
-		return nil, err
+	d, imagePath := &disk{server: server, mountPoint: mountPoint, closed: make(chan struct{})}, mountPoint+".image"
+	if err = errors.Join(os.WriteFile(imagePath, nil, 0o600), os.Truncate(imagePath, sizeBytes)); err == nil {
+		_, err = runCommand("mkfs.ext4", "-q", "-b", "4096", "-J", "size=32", "-E", "lazy_itable_init=1,lazy_journal_init=1", imagePath)
 	}
-	d := &disk{image: image, sizeBytes: sizeBytes, mountPoint: mountPoint, closed: make(chan struct{})}
-	if err = image.Truncate(sizeBytes); err == nil {
-		_, err = runCommand("mkfs.ext4", "-q", "-b", "4096", "-J", "size=32", "-E", "lazy_itable_init=1,lazy_journal_init=1", image.Name())
+	if err == nil {
+		err = d.callServer("MountDevice", DiskRequest{ImagePath: imagePath}, nil)
 	}
-	if err = errors.Join(err, os.Remove(image.Name())); err == nil {
-		err = d.mountThroughFUSE()
+	if err == nil {
+		if err = d.mountFilesystem(); err != nil {
+			err = errors.Join(err, d.callServer("RemoveDevice", DiskRequest{}, nil))
+		}
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("mount an emulated disk on %s: %w", mountPoint, err), image.Close())
+	if err = errors.Join(err, os.Remove(imagePath)); err != nil {
+		return nil, fmt.Errorf("mount an emulated disk on %s: %w", mountPoint, err)
 	}
+	d.limits.Store(&DiskLimits{})
 	go d.limitCache()
 	return d, nil
 }
 
-// mountThroughFUSE leaves the FUSE mount and the loop device detached, so that both end with the filesystem's mount.
-func (d *disk) mountThroughFUSE() error {
-	root := &fs.Inode{}
-	if _, err := fs.Mount(d.mountPoint, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableSplice: true, MaxWrite: 1 << 20, MaxBackground: 64, ExtraCapabilities: fuse.CAP_ASYNC_DIO},
-		OnAdd: func(ctx context.Context) {
-			root.AddChild(deviceFileName, root.NewPersistentInode(ctx, d, fs.StableAttr{}), false)
-		},
-	}); err != nil {
-		return err
-	}
-	device, err := runCommand("losetup", "--find", "--show", "--direct-io=on", filepath.Join(d.mountPoint, deviceFileName))
+func (d *disk) callServer(method string, request DiskRequest, counters *DiskCounters) error {
+	request.MountPoint = d.mountPoint
+	return d.server.Call("DiskServer."+method, request, cmp.Or(counters, &DiskCounters{}))
+}
+
+// mountFilesystem leaves the FUSE mount and the loop device detached, so that both end with the filesystem's mount.
+func (d *disk) mountFilesystem() error {
+	loopPath, err := runCommand("losetup", "--find", "--show", "--direct-io=on", filepath.Join(d.mountPoint, deviceFileName))
 	if err = errors.Join(err, unix.Unmount(d.mountPoint, unix.MNT_DETACH)); err != nil {
 		return err
 	}
-	mountError := unix.Mount(device, d.mountPoint, "ext4", 0, "discard,noinit_itable")
-	_, err = runCommand("losetup", "--detach", device)
+	mountError := unix.Mount(loopPath, d.mountPoint, "ext4", 0, "discard,noinit_itable")
+	_, err = runCommand("losetup", "--detach", loopPath)
 	return errors.Join(mountError, err)
 }
 
+func (d *disk) setLimits(limits DiskLimits) error {
+	d.limits.Store(&limits)
+	return d.callServer("SetLimits", DiskRequest{Limits: limits}, nil)
+}
+
+func (d *disk) getCounters() (counters DiskCounters, err error) {
+	err = d.callServer("GetCounters", DiskRequest{}, &counters)
+	return counters, err
+}
+
+// limitCache evicts the page cache whenever the disk has transferred CacheBytes, until d.closed receives.
 func (d *disk) limitCache() {
-	for evictedAtBytes := int64(0); ; {
+	for evictedAtBytes, delay := int64(0), minCacheCheckInterval; ; {
 		select {
 		case <-d.closed:
 			return
-		case <-time.After(cacheCheckInterval):
+		case <-time.After(delay):
 		}
-		limits, counters := d.model.getState()
-		if transferredBytes := counters.ReadBytes + counters.WrittenBytes; limits.CacheBytes > 0 && transferredBytes-evictedAtBytes > limits.CacheBytes {
-			if EvictPageCache(d.mountPoint) == nil {
-				evictedAtBytes = transferredBytes
-			}
+		limits := d.limits.Load()
+		if delay = minCacheCheckInterval; limits.CacheBytes == 0 {
+			continue
+		}
+		counters, err := d.getCounters()
+		transferredBytes := counters.ReadBytes + counters.WrittenBytes
+		if remainingBytes := evictedAtBytes + limits.CacheBytes - transferredBytes; remainingBytes > 0 {
+			delay = max(delay, computeDuration(float64(remainingBytes), limits.BytesPerSecond))
+		} else if err == nil && EvictPageCache(d.mountPoint) == nil {
+			evictedAtBytes = transferredBytes
 		}
 	}
 }
 
 func (d *disk) unmount() error {
 	d.closed <- struct{}{}
-	d.model.setLimits(DiskLimits{})
-	return errors.Join(unix.Unmount(d.mountPoint, unix.MNT_DETACH), d.image.Close())
-}
-
-// Getattr implements fs.NodeGetattrer.
-func (d *disk) Getattr(_ context.Context, _ fs.FileHandle, attributes *fuse.AttrOut) syscall.Errno {
-	attributes.Mode, attributes.Size = 0o600, uint64(d.sizeBytes)
-	attributes.SetTimeout(24 * time.Hour)
-	return fs.OK
-}
-
-// Statfs implements fs.NodeStatfser. The loop device discards in units of the block size.
-func (*disk) Statfs(_ context.Context, statistics *fuse.StatfsOut) syscall.Errno {
-	statistics.Bsize = 4096
-	return fs.OK
-}
-
-// Open implements fs.NodeOpener.
-func (*disk) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	return nil, fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES, fs.OK
-}
-
-// Read implements fs.NodeReader.
-func (d *disk) Read(_ context.Context, _ fs.FileHandle, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	done := d.model.submitRequest(offset, len(buffer), false)
-	size, err := d.image.ReadAt(buffer[:max(0, min(int64(len(buffer)), d.sizeBytes-offset))], offset)
-	<-done
-	return fuse.ReadResultData(buffer[:size]), fs.ToErrno(err)
-}
-
-// Write implements fs.NodeWriter.
-func (d *disk) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
-	done := d.model.submitRequest(offset, len(data), true)
-	size, err := d.image.WriteAt(data, offset)
-	<-done
-	if errors.Is(err, os.ErrClosed) { // A detached filesystem writes until its last user has gone.
-		return uint32(len(data)), fs.OK
-	}
-	return uint32(size), fs.ToErrno(err)
-}
-
-// Fsync implements fs.NodeFsyncer. The model has no write cache, so a flush takes no time.
-func (*disk) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { return fs.OK }
-
-// Allocate implements fs.NodeAllocater. A discard takes no time, because it only keeps the image small.
-func (d *disk) Allocate(_ context.Context, _ fs.FileHandle, offset, length uint64, _ uint32) syscall.Errno {
-	return fs.ToErrno(unix.Fallocate(int(d.image.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(offset), int64(length)))
+	return errors.Join(d.setLimits(DiskLimits{}), unix.Unmount(d.mountPoint, unix.MNT_DETACH), d.callServer("RemoveDevice", DiskRequest{}, nil))
 }

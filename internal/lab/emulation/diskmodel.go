@@ -38,10 +38,10 @@ func (m *diskModel) setLimits(limits DiskLimits) {
 	m.limits = limits
 }
 
-func (m *diskModel) getState() (DiskLimits, DiskCounters) {
+func (m *diskModel) getCounters() DiskCounters {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.limits, m.counters
+	return m.counters
 }
 
 // submitRequest returns a channel that is closed when the disk has served the request.

@@ -1,7 +1,7 @@
 // Package emulation gives unmodified processes on one Linux machine the hard disks and links of home machines. It needs root.
 //
 // Each Host has a network namespace, whose packets cross a switch in this process, and an ext4 filesystem on a loop device,
-// whose requests this process serves through FUSE. TCP, the journal, readahead and fragmentation are therefore the kernel's own.
+// whose requests a child process serves through FUSE. TCP, the journal, readahead and fragmentation are therefore the kernel's own.
 package emulation
 
 import "time"

@@ -40,10 +40,7 @@ func (n *Network) AddHost(mountPoint string, diskBytes int64) (host *Host, err e
 func (h *Host) GetAddress() netip.Addr { return h.port.address }
 
 // GetDiskCounters returns the work of the host's disk so far.
-func (h *Host) GetDiskCounters() DiskCounters {
-	_, counters := h.disk.model.getState()
-	return counters
-}
+func (h *Host) GetDiskCounters() (DiskCounters, error) { return h.disk.getCounters() }
 
 // RunCommand runs a program on the host, and returns its output.
 func (h *Host) RunCommand(name string, arguments ...string) (output string, err error) {
@@ -65,7 +62,9 @@ func (h *Host) runInNamespace(action func() error) error {
 
 // SetHardware changes the host's limits. Open TCP connections keep their windows and round-trip estimates.
 func (h *Host) SetHardware(hardware Hardware) error {
-	h.disk.model.setLimits(hardware.Disk)
+	if err := h.disk.setLimits(hardware.Disk); err != nil {
+		return err
+	}
 	h.port.limits.Store(&hardware.Link)
 	mtu := limitedMTU
 	if hardware.Link == (LinkLimits{}) {

@@ -52,10 +52,11 @@ func BenchmarkProofsOnHardDisk(b *testing.B) {
 		keys = append(keys, stored.Key)
 	}
 	requireNoError(opened.Put(quota.PriorityRepair, records))
-	device.model.setLimits(DiskLimits{SeeksPerSecond: 150, BytesPerSecond: 150e6})
+	requireNoError(device.setLimits(DiskLimits{SeeksPerSecond: 150, BytesPerSecond: 150e6}))
 
 	readProofs := func(b *testing.B) {
-		_, initial := device.model.getState()
+		initial, err := device.getCounters()
+		requireNoError(err)
 		b.SetBytes(opened.GetStats().RecordBytes)
 		for b.Loop() {
 			for challenged := range slices.Chunk(keys, 200) {
@@ -67,7 +68,8 @@ func BenchmarkProofsOnHardDisk(b *testing.B) {
 				})
 			}
 		}
-		_, final := device.model.getState()
+		final, err := device.getCounters()
+		requireNoError(err)
 		work := final.Add(initial, -1)
 		b.ReportMetric(float64(work.ReadBytes)/1e6/float64(work.ReadSeekCount), "MB/seek")
 	}

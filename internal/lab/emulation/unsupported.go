@@ -21,7 +21,7 @@ func NewNetwork() (*Network, error)                        { return nil, errUnsu
 func (*Network) AddHost(string, int64) (*Host, error)      { return nil, errUnsupported }
 func (*Network) Close() error                              { return errUnsupported }
 func (*Host) GetAddress() netip.Addr                       { return netip.Addr{} }
-func (*Host) GetDiskCounters() DiskCounters                { return DiskCounters{} }
+func (*Host) GetDiskCounters() (DiskCounters, error)       { return DiskCounters{}, errUnsupported }
 func (*Host) RunCommand(string, ...string) (string, error) { return "", errUnsupported }
 func (*Host) SetHardware(Hardware) error                   { return errUnsupported }
 func (*Host) Close() error                                 { return errUnsupported }
