@@ -390,6 +390,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The redirect for an unclean path escaped it twice](bugs/redirect-escapes-path-twice.md)
 - [Revocations that `revoke` had withheld and refused spread with the next newcomer](bugs/refused-revocation-spreads.md)
 - [Refused uploads were replicated into the space for repairs](bugs/refused-uploads-use-repair-space.md)
+- [One failed write stopped a registrar until its restart](bugs/registrar-after-a-failed-write.md)
 - [The audit accused a rejoined member that had archived its oldest log file](bugs/rejoiner-archives-log.md)
 - [Reads over full links took the leases of relayed nodes](bugs/relayed-leases.md)
 - [A restart during a slow repair stops some writes for a minute on 32 rings](bugs/repair-delays-catch-up-on-many-rings.md)

@@ -9,7 +9,7 @@ func init() {
 		{"code works twice", singleUse, []edit{{service, "case state.certificate != nil:", "case false:"}}},
 		{"code never expires", singleUse, []edit{{service, "Unix() > state.ExpiresAt", "Unix() < 0"}}},
 		{"altered ticket", singleUse, []edit{{ledger, " || invitation.TicketHash != state.ticketHash", ""}}},
-		{"unsynced admission", crash, []edit{{"server/registrar/slotfile.go", "return f.file.Sync()", "return nil"}}},
+		{"unsynced admission", crash, []edit{{"server/registrar/slotfile.go", "err = f.file.Sync()", "err = nil"}}},
 		{"interrupted admission uses the code", crash, []edit{{ledger, " && admission.TicketHash == state.ticketHash", ""}}},
 		{"lease for a void certificate", void, []edit{{"protocol/membership/lease.go", " && s.checkNotVoid(known.member, nil) == nil", ""}}},
 		{"void certificate enters the table", void, []edit{{"protocol/membership/merge.go", ", s.checkNotVoid(&member, known)", ""}}},

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -196,6 +197,32 @@ func TestAdmissionSurvivesACrashAtEveryStep(t *testing.T) {
 				t.Fatalf("crash after %d steps: got %+v and then %+v, and another node has serial %d", stepCount, returned, repeated, otherSerial)
 			}
 			f.redeem(registrar, 3, interrupted, "already used")
+		}
+	}
+}
+
+func TestRegistrarRecoversFromAFailureAtEveryStep(t *testing.T) {
+	for stepCount, hasFailed := 0, true; hasFailed; stepCount++ {
+		f, fs := newFixture(t, 10, 100), memfs.New(1)
+		registrar := f.startRegistrar(0, fs)
+		interrupted, other := f.createRequest(registrar), f.createRequest(registrar)
+		remainingCount := stepCount
+		fs.SetInterceptor(func(memfs.Operation, string) error {
+			if remainingCount--; remainingCount == -1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		_, err := registrar.redeem(identity.PublicKey{1}, interrupted)
+		hasFailed = err != nil
+		fs.SetInterceptor(nil)
+
+		expected := f.redeem(registrar, 1, interrupted, "")
+		fs.Crash()
+		registrar = f.startRegistrar(0, fs)
+		f.redeem(registrar, 3, interrupted, "already used")
+		if serial := f.redeem(registrar, 2, other, "").GetSerial(); serial == expected.GetSerial() {
+			t.Fatalf("failure after %d steps: two certificates have serial %d", stepCount, serial)
 		}
 	}
 }

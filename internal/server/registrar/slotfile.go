@@ -56,7 +56,7 @@ func (f *slotFile[Value]) read(index int64) (*Value, error) {
 	return value, codec.Decode(slot[slotValueOffset:end], value)
 }
 
-// write durably sets the slot at index, which is at most slotCount.
+// write durably sets the slot at index, which is at most slotCount. After an error, a new slot counts as missing.
 func (f *slotFile[Value]) write(index int64, value *Value) error {
 	encoded, slot := codec.Encode(value), make([]byte, f.slotSize)
 	if copy(slot[slotValueOffset:], encoded) < len(encoded) {
@@ -64,14 +64,20 @@ func (f *slotFile[Value]) write(index int64, value *Value) error {
 	}
 	binary.BigEndian.PutUint16(slot[crc32.Size:], uint16(len(encoded)))
 	binary.BigEndian.PutUint32(slot, crc32.ChecksumIEEE(slot[crc32.Size:]))
-	if index == f.slotCount {
-		if err := f.account.Reserve(quota.PriorityRepair, f.slotSize); err != nil {
+	growthBytes := max(index+1-f.slotCount, 0) * f.slotSize
+	if growthBytes > 0 {
+		if err := f.account.Reserve(quota.PriorityRepair, growthBytes); err != nil {
 			return err
 		}
-		f.slotCount++
 	}
-	if _, err := f.file.WriteAt(slot, index*f.slotSize); err != nil {
+	_, err := f.file.WriteAt(slot, index*f.slotSize)
+	if err == nil {
+		err = f.file.Sync()
+	}
+	if err != nil {
+		f.account.Release(growthBytes)
 		return err
 	}
-	return f.file.Sync()
+	f.slotCount = max(f.slotCount, index+1)
+	return nil
 }
