@@ -57,13 +57,22 @@ func SplitReplies(reply transport.Message, itemCount int) []transport.Message {
 	if status := Status(reply.Kind); status != StatusOK {
 		return slices.Repeat([]transport.Message{status.NewReply()}, itemCount)
 	}
-	list, err := Decode[List[itemReply]](reply)
-	if err != nil || len(list.Items) != itemCount {
+	replies, err := DecodeReplies(reply)
+	if err != nil || len(replies) != itemCount {
 		return SplitReplies(StatusMalformed.NewReply(), itemCount)
 	}
-	replies := make([]transport.Message, itemCount)
+	return replies
+}
+
+// DecodeReplies returns the items of a reply to a List that has StatusOK.
+func DecodeReplies(reply transport.Message) ([]transport.Message, error) {
+	list, err := Decode[List[itemReply]](reply)
+	if err != nil {
+		return nil, err
+	}
+	replies := make([]transport.Message, len(list.Items))
 	for index, item := range list.Items {
 		replies[index] = transport.Message{Kind: uint8(item.Status), Header: item.Header}
 	}
-	return replies
+	return replies, nil
 }

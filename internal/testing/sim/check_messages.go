@@ -47,12 +47,7 @@ func (s *simulation) observeSend(packet *simnet.Packet) {
 			s.checkPossession(CheckDurableReceipt, sender, write.Key, deliveredAt)
 		}
 	case method == wire.MethodChallenge && status == wire.StatusOK:
-		challenges := listChallenges(request)
-		for index, reply := range wire.SplitReplies(packet.Message, len(challenges)) {
-			if wire.Status(reply.Kind) == wire.StatusOK {
-				s.checkProof(sender, packet, challenges[index], reply, deliveredAt)
-			}
-		}
+		s.checkProofs(sender, packet, deliveredAt)
 	case method == wire.MethodRead && status == wire.StatusAbsent:
 		if read, err := wire.Decode[wire.Read](request); err == nil {
 			s.checkAbsentVote(sender, read.Key, deliveredAt)
@@ -118,6 +113,24 @@ func (c *observedChallenge) addProver(prover *member, keys []record.Key) {
 	for _, key := range keys {
 		if !slices.Contains(c.provers[key], prover) {
 			c.provers[key] = append(c.provers[key], prover)
+		}
+	}
+}
+
+// checkProofs checks packet, a reply to a list of challenges that has wire.StatusOK.
+func (s *simulation) checkProofs(prover *member, packet *simnet.Packet, deliveredAt time.Duration) {
+	challenges, requestErr := wire.Decode[wire.List[wire.Challenge]](packet.Request.Message)
+	replies, replyErr := wire.DecodeReplies(packet.Message)
+	switch {
+	case requestErr != nil || replyErr != nil:
+		s.fail(CheckPossession, "%v sent proofs, but the request has error %v and the reply has error %v", prover, requestErr, replyErr)
+	case len(replies) != len(challenges.Items):
+		s.fail(CheckPossession, "%v sent %d replies to %d challenges", prover, len(replies), len(challenges.Items))
+	default:
+		for index, reply := range replies {
+			if wire.Status(reply.Kind) == wire.StatusOK {
+				s.checkProof(prover, packet, challenges.Items[index], reply, deliveredAt)
+			}
 		}
 	}
 }
