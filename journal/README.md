@@ -357,7 +357,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Lost gaps kept their segments for good](bugs/lost-gaps-keep-space.md)
 - [`fetch --all` passed although a leaver's log had vanished](bugs/lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](bugs/lost-members-stay-active.md)
-- [A notary that lacks space removes logs that audits require (open)](bugs/small-notary-removes-recent-logs.md)
+- [A notary that lacked space removed logs that audits require](bugs/small-notary-removes-recent-logs.md)
 - [Lost tables were not recovered after a revocation](bugs/lost-table-never-recounts.md)
 - [A keeper replaced a manifest by a smaller one](bugs/manifest-replaced-by-a-smaller-one.md)
 - [A restarted successor did not vote in the keys that it already had](bugs/merged-cells.md)

@@ -25,6 +25,12 @@ func init() {
 		{"notary witnesses nothing", detectByTest("testing/sim", "TestWithheldNetworkLogFailsAFirstAudit"), []edit{
 			{"server/notary/openlog.go", "range witnessed {", "range witnessed[:0] {"},
 		}},
+		{"small notary removes recent logs", detectByTest("testing/sim", "TestSmallNotaryKeepsRecentLogs"), []edit{
+			{"server/notary/space.go", "MinAge: prunelog.MinRetention, ", ""},
+		}},
+		{"stopped notary never resumes", detectByTest("server/notary", "TestStoppedNotaryResumesOnceItsLogsAreOld"), []edit{
+			{"server/notary/space.go", "return now.Sub(listedAt)", "return 0 * now.Sub(listedAt)"},
+		}},
 		{"checkpoint overtakes the table", detectByTest("server/notary", "TestCheckpointAfterAGapWaitsForTheTable"), []edit{
 			{"server/notary/cache.go", "!slices.ContainsFunc(received, c.followsGap)", "true"},
 		}},

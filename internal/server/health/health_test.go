@@ -63,6 +63,7 @@ func TestEvaluate(t *testing.T) {
 		{"warning [pruning_blocked]", func(o *Observation, s *api.Status) {
 			o.IsSurplusOverdue, s.BlockedCells = true, make([]api.BlockedCell, 1)
 		}},
+		{"warning [notary_stopped]", func(o *Observation, _ *api.Status) { o.NotaryStopCause = api.ErrBusy }},
 		{"warning [prune_log_shortened]", func(o *Observation, _ *api.Status) { o.MissingDeletionCount = 1 }},
 	} {
 		observation := Observation{HasLease: true, FewCopiesDuration: copyGracePeriod, Status: api.Status{State: identity.StateActive, Voting: true}}

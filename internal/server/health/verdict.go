@@ -33,6 +33,7 @@ const (
 	CodeSmallCapacity     api.ProblemCode = "small_capacity"
 	CodePruningBlocked    api.ProblemCode = "pruning_blocked"
 	CodePruneLogShortened api.ProblemCode = "prune_log_shortened"
+	CodeNotaryStopped     api.ProblemCode = "notary_stopped"
 	CodeSnapshotOverdue   api.ProblemCode = "snapshot_overdue"
 	CodeJoining           api.ProblemCode = "joining"
 	CodeNoAddress         api.ProblemCode = "no_address"
@@ -81,6 +82,8 @@ type Observation struct {
 	IsSurplusOverdue bool
 	// MissingDeletionCount is the number of deletions that the prune log has lost.
 	MissingDeletionCount int64
+	// NotaryStopCause is nil unless the node is a notary that cannot extend its network log.
+	NotaryStopCause error
 }
 
 // alarmKinds explains the alarms that contain each phrase. The last one matches every alarm.
@@ -248,6 +251,10 @@ func (l *problemList) addStorage(o Observation) {
 	if o.MissingDeletionCount > 0 {
 		l.add(CodePruneLogShortened, api.HealthWarning, fmt.Sprintf("The prune log was discarded or shortened, so auditors cannot check %d of this node's deletions.", o.MissingDeletionCount),
 			"Stop the node and restore its prune-log directory. If that is lost, tell the network's authority and delete the file "+TotalsFile+".")
+	}
+	if o.NotaryStopCause != nil {
+		l.add(CodeNotaryStopped, api.HealthWarning, fmt.Sprintf("This notary attests no deletions: %v.", o.NotaryStopCause),
+			fullAdvice+" Or have the network's authority appoint a larger notary. Audits require its recent logs, so do not remove them.")
 	}
 }
 

@@ -36,8 +36,9 @@ type Snapshot struct {
 	Status   api.Status
 	View     *membership.View
 	HasLease bool
-	// LacksAddress is as in health.Observation.
-	LacksAddress bool
+	// LacksAddress and NotaryStopCause are as in health.Observation.
+	LacksAddress    bool
+	NotaryStopCause error
 	// IsCatchingUp reports that the node has yet to compare some of its keys since a start or a lapse of its lease.
 	IsCatchingUp bool
 	// Held is the keys whose records the node has, apart from any that it missed recently.
@@ -144,7 +145,7 @@ func (s *Service) assessNode() Snapshot {
 	}
 	status.Health, status.Problems = health.Evaluate(health.Observation{
 		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt), UnsupportedDuration: now.Sub(s.supportedAt),
-		LacksAddress: snapshot.LacksAddress, WriteBlockers: coverage.WriteBlockers,
+		LacksAddress: snapshot.LacksAddress, NotaryStopCause: snapshot.NotaryStopCause, WriteBlockers: coverage.WriteBlockers,
 		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
 		IsFull:           now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
 		IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),

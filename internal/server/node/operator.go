@@ -52,7 +52,7 @@ func (n *Node) StartMonitor() { n.monitor.Start() }
 func (n *Node) takeSnapshot() monitor.Snapshot {
 	standing := n.membership.GetStanding()
 	snapshot := monitor.Snapshot{Status: n.collectStatus(), View: standing.View, HasLease: standing.HasLease(n.runtime.Now()), IsCatchingUp: standing.Ledger.IsCatchingUp()}
-	snapshot.LacksAddress = n.replication.IsWaitingForAddress()
+	snapshot.LacksAddress, snapshot.NotaryStopCause = n.replication.IsWaitingForAddress(), n.notary.Recorder.GetStopCause()
 	if !standing.Self.IsPresent() || n.getDiskFailure() != nil {
 		return snapshot
 	}

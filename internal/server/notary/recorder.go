@@ -20,8 +20,6 @@ import (
 const (
 	// rotationAge has a jitter, so that a deletion at the end of one notary's log is within the log of another.
 	rotationAge = 24 * time.Hour
-	// The logs take at most 1/capacityDivisor of the node's capacity.
-	capacityDivisor = 20
 	// maxAuditInterval caps the time between two checkpoints that auditors ask for.
 	maxAuditInterval = 2 * time.Second
 	// announcementCount members get the first checkpoint of a log at once.
@@ -38,15 +36,17 @@ type Recorder struct {
 	store  networklog.Store
 
 	writeLock sched.Mutex // protects the three fields below and the changes of store; it is taken before mutex
-	// current is nil until the first checkpoint, and after a failed write.
+	// current is nil until the first checkpoint, after a failed write, and while the logs have no space.
 	current       *openLog
 	lastStartedAt int64
-	hasWarned     bool
+	space         logSpace
 
 	mutex sync.Mutex // protects the fields below
 	heads map[placement.Position]receivedHead
 	// receipt names the last checkpoint that lacks heads.
 	receipt wire.HeadReceipt
+	// stopCause is the result of GetStopCause.
+	stopCause error
 }
 
 type receivedHead struct {
@@ -55,9 +55,10 @@ type receivedHead struct {
 }
 
 func newRecorder(config *Config, cache *Cache) *Recorder {
+	store := networklog.Store{FS: config.FS, Account: config.Account, Notary: config.Key.Public()}
 	return &Recorder{
 		config: config, cache: cache, writeLock: sched.NewMutex(config.Runtime), heads: map[placement.Position]receivedHead{},
-		store:   networklog.Store{FS: config.FS, Account: config.Account, Notary: config.Key.Public()},
+		store: store, space: logSpace{store: store, maxBytes: config.CapacityBytes / capacityDivisor, maxAge: config.Retention},
 		receipt: wire.HeadReceipt{Notary: config.Key.Public()},
 	}
 }
@@ -83,6 +84,28 @@ func (r *Recorder) run() {
 			changed.Wait(r.getInterval())
 		}
 	}
+	r.setStopCause(nil)
+}
+
+// GetStopCause returns why this notary attests nothing although it has a lease. It is nil on any other node.
+func (r *Recorder) GetStopCause() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.stopCause
+}
+
+func (r *Recorder) setStopCause(cause error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stopCause = cause
+}
+
+// discardHeads drops the heads that no log can take. Their members repeat them. A head that was recorded weeks later
+// would make an audit require a file that has expired.
+func (r *Recorder) discardHeads() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clear(r.heads)
 }
 
 // HandleHeads answers wire.MethodRecordHeads. It never waits for the disk.
@@ -137,8 +160,17 @@ func (r *Recorder) updateLog() (hasLease bool) {
 	if !r.config.Membership.GetStanding().HasLease(now) {
 		return false
 	}
+	var spaceErr error
 	if r.current == nil || !r.current.canContinue(now, tolerance) {
-		r.startLog(now)
+		var maxSize int64
+		r.space.removeExpiredLogs(now)
+		if maxSize, spaceErr = r.space.getMaxLogSize(); spaceErr != nil && !r.space.isDateLogDue(r.config.Runtime.WallTime()) {
+			r.current = nil
+			r.discardHeads()
+			r.setStopCause(spaceErr)
+			return true
+		}
+		r.startLog(now, maxSize)
 	}
 	r.current.recordMembers(r.config.Membership.ListMembers())
 	update, isDue := r.signUpdate(now, tolerance)
@@ -146,17 +178,16 @@ func (r *Recorder) updateLog() (hasLease bool) {
 		return true
 	}
 	if err := r.store.Append(update, r.current.size); err != nil {
-		if !r.hasWarned {
-			r.config.Logger.Warn("cannot write the network log, so this notary attests nothing until it can", "error", err)
-		}
-		r.current, r.hasWarned = nil, true
+		r.current = nil
+		r.setStopCause(err)
 		return true
 	}
 	if r.current.size == 0 {
+		r.space.listedAt[networklog.FormatFileName(update.Checkpoint.Log)] = now
 		r.announceCheckpoint(update.Checkpoint)
 	}
 	r.current.size += int64(len(update.Content))
-	r.hasWarned = false
+	r.setStopCause(spaceErr)
 	r.cache.adoptCheckpoints([]proof.NotaryCheckpoint{update.Checkpoint})
 	return true
 }
@@ -196,22 +227,16 @@ func (r *Recorder) signUpdate(now sched.Instant, tolerance time.Duration) (netwo
 }
 
 // startLog sets r.current to an empty log that supersedes those on the disk and, in case that was lost, the one in the cache.
-func (r *Recorder) startLog(now sched.Instant) {
-	config, maxBytes := r.config, r.config.CapacityBytes/capacityDivisor
-	_ = r.store.RemoveExpired(config.Retention, maxBytes*3/4) // The next log tries again.
-	files, _ := r.store.ListFiles()                           // The wall clock alone is usually later.
-	if len(files) > 0 {
-		id, _ := networklog.ParseFileName(files[len(files)-1].Name)
-		r.lastStartedAt = max(r.lastStartedAt, id.StartedAt)
-	}
+func (r *Recorder) startLog(now sched.Instant, maxSize int64) {
+	config := r.config
 	spread, _ := findByNotary(r.cache.ListCheckpoints(), r.store.Notary)
 	// The random part keeps two starts from one restored disk apart.
-	r.lastStartedAt = max(config.Runtime.WallTime().UnixNano(), r.lastStartedAt, spread.Log.StartedAt) +
+	r.lastStartedAt = max(config.Runtime.WallTime().UnixNano(), r.lastStartedAt, r.space.lastStartedAt, spread.Log.StartedAt) +
 		1 + int64(sched.DrawInt(config.Runtime, int(time.Millisecond)))
 	delegation, _ := config.GetStatements().FindDelegation(identity.RoleNotary, r.store.Notary)
 	r.current = &openLog{
 		encoder:   networklog.NewEncoder(config.Network.Authority, config.Key, delegation, r.lastStartedAt),
 		startedAt: now, rotateAt: now.Add(sched.AddJitter(config.Runtime, rotationAge)),
-		maxSize: min(networklog.MaxFileSize/2, maxBytes/4),
+		maxSize: maxSize,
 	}
 }

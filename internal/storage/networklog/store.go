@@ -95,18 +95,25 @@ func (s Store) ListFiles() (files []api.PruneLogFile, _ error) {
 	return files, nil
 }
 
-// RemoveExpired removes each log whose successors cover retention, or that takes the total above maxBytes.
-// It keeps the newest. The wall clock has no effect.
-func (s Store) RemoveExpired(retention time.Duration, maxBytes int64) error {
+// Retention says when a log expires. The age of a log is the time since its successor started.
+type Retention struct {
+	// MaxAge applies while the logs take at most MaxBytes, and MinAge to those above that.
+	MinAge, MaxAge time.Duration
+	MaxBytes       int64
+}
+
+// RemoveExpired removes the expired logs. It keeps the newest. getMinElapsed returns a lower bound for the time since
+// the log with a file name started, to which the logs' own durations are added. The wall clock has no effect.
+func (s Store) RemoveExpired(retention Retention, getMinElapsed func(name string) time.Duration) error {
 	files, err := s.ListFiles()
 	var age time.Duration
 	var totalBytes int64
 	for index, file := range slices.Backward(files) {
 		totalBytes += vfs.RoundUp(file.Size)
-		if index < len(files)-1 && (age >= retention || totalBytes > maxBytes) {
+		if index < len(files)-1 && age >= retention.MinAge && (age >= retention.MaxAge || totalBytes > retention.MaxBytes) {
 			err = errors.Join(err, s.removeFile(file.Name))
 		} else {
-			age += s.readDuration(file)
+			age = max(age+s.readDuration(file), getMinElapsed(file.Name))
 		}
 	}
 	names, _ := s.FS.List(Directory) // ListFiles has reported the error.

@@ -1,7 +1,6 @@
 package networklog
 
 import (
-	"fmt"
 	"path"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 var (
@@ -48,34 +46,24 @@ func writeLogs(t *testing.T, logCount int64) Store {
 	return store
 }
 
-// An audit requires every log of the last 25 days that another notary has witnessed.
-func TestKnownBugSmallNotaryRemovesRecentLogs(t *testing.T) {
-	const logCount = 5
-	store := writeLogs(t, logCount)
-	if err := store.RemoveExpired(90*24*time.Hour, 4*vfs.BlockSize); err != nil {
-		t.Fatal(err)
-	}
-	var err error
-	if files := must(store.ListFiles()); len(files) < logCount {
-		err = fmt.Errorf("%d of %d logs of one hour each remain", len(files), logCount)
-	}
-	knownbug.Expect(t, "small-notary-removes-recent-logs", err)
-}
-
 func TestRemoveExpired(t *testing.T) {
 	for _, testCase := range []struct {
-		retention     time.Duration
-		maxBytes      int64
+		retention     Retention
+		minElapsed    time.Duration
 		expectedCount int
 	}{
-		{2*time.Hour + 1, 1 << 20, 3},
-		{2 * time.Hour, 1 << 20, 2},
-		{100 * time.Hour, 4 * vfs.BlockSize, 4},
-		{0, 0, 1},
+		{Retention{MaxAge: 2*time.Hour + 1, MaxBytes: 1 << 20}, 0, 3},
+		{Retention{MaxAge: 2 * time.Hour, MaxBytes: 1 << 20}, 0, 2},
+		{Retention{MaxAge: 100 * time.Hour, MaxBytes: 4 * vfs.BlockSize}, 0, 4},
+		{Retention{}, 0, 1},
+		// An audit requires recent logs, however little space the notary has.
+		{Retention{MinAge: 4*time.Hour + 1, MaxAge: 100 * time.Hour}, 0, 5},
+		{Retention{MinAge: 3 * time.Hour, MaxAge: 100 * time.Hour}, 0, 3},
+		{Retention{MinAge: 11 * time.Hour, MaxAge: 100 * time.Hour}, 10 * time.Hour, 2},
 	} {
 		store := writeLogs(t, 5)
 		usedBytes := store.Account.GetUsedBytes()
-		err := store.RemoveExpired(testCase.retention, testCase.maxBytes)
+		err := store.RemoveExpired(testCase.retention, func(string) time.Duration { return testCase.minElapsed })
 		files, freedBlockCount := must(store.ListFiles()), int(usedBytes-store.Account.GetUsedBytes())/vfs.BlockSize
 		if err != nil || len(files) != testCase.expectedCount || freedBlockCount != 5-len(files) {
 			t.Fatalf("%+v: RemoveExpired = %v, left %d files and freed %d blocks", testCase, err, len(files), freedBlockCount)

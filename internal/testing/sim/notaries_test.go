@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -220,6 +223,35 @@ func TestProversCiteTheCheckpointsOfThePruner(t *testing.T) {
 			return false
 		})
 		f.sleep(4 * f.networkFile.DepartureTimeout())
+		f.requireVerifiedPruning()
+	})
+}
+
+// Each start begins a log of one block. The notary attests while those take under 7/8 of their 10 blocks.
+func TestSmallNotaryKeepsRecentLogs(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "restarts", guardMemberCount, func(f *guardFixture) {
+		const capacityBytes = 20 * 10 * vfs.BlockSize
+		notary := f.members[0]
+		requireState := func(expectedLogCount int, isStopExpected bool) {
+			f.sleep(2 * f.networkFile.DepartureTimeout())
+			logCount, problems := len(listFiles(notary.disk.fs.CloneDurable(), networklog.Directory)), notary.run.node.GetStatus().Problems
+			isStopped := slices.ContainsFunc(problems, func(problem api.Problem) bool { return problem.Code == health.CodeNotaryStopped })
+			f.require(logCount == expectedLogCount && isStopped == isStopExpected,
+				"%v has %d logs and the problems %v, expected %d logs and a stop: %t", notary, logCount, problems, expectedLogCount, isStopExpected)
+		}
+		for startCount := 2; startCount <= 11; startCount++ {
+			f.setCapacity([]*member{notary}, capacityBytes)
+			requireState(min(startCount, 9), startCount > 9)
+		}
+		f.requireVerifiedPruning()
+		for range 2 { // Only the first of the logs that date an audit fits.
+			notary.run.process.StepWallClock(25 * time.Hour)
+			requireState(10, true)
+		}
+		f.checkAccusations()
+		f.setCapacity([]*member{notary}, 2*capacityBytes)
+		requireState(11, false)
 		f.requireVerifiedPruning()
 	})
 }
