@@ -32,6 +32,12 @@ func init() {
 		{"a default nginx is a client on loopback", detectInGateway("TestHTTP10IsNoLoopbackClient"), []edit{
 			{"server/gateway/access.go", "!r.ProtoAtLeast(1, 1) || ", ""},
 		}},
+		{"another user's proxy writes without a token", detectInGateway("TestProxyOfAnotherUserNeedsAToken"), []edit{
+			{"server/gateway/access.go", "userID != p.userID", "userID < 0"},
+		}},
+		{"a closed socket belongs to root", detectByTest("platform/sockowner", "TestFindUserID"), []edit{
+			{"platform/sockowner/sockowner_linux.go", "found.Inode == 0 || ", ""},
+		}},
 		{"a missing list of tokens opens the gateway", detectInGateway("TestNamedToken"), []edit{
 			{"server/tokens/registry.go", "r.loadedFile != nil, nil", "false, nil"},
 		}},

@@ -108,7 +108,7 @@ func (m *manifest) buildConfig(node *entry) datadir.Config {
 			Bootstrap:      node.Bootstrap,
 			MaxConnections: node.MaxConnections,
 		},
-		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token},
+		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: true},
 		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile},
 	}
 }

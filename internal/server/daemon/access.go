@@ -28,7 +28,7 @@ func loadAccessConfig(
 		return filepath.Join(dataDirectory, path)
 	}
 	config := gateway.Config{
-		Token: settings.Token, Tokens: tokens.NewRegistry(tokens.GetDirectory(dataDirectory)), Logger: logger,
+		Token: settings.Token, Tokens: tokens.NewRegistry(tokens.GetDirectory(dataDirectory)), TrustsLocalUsers: settings.TrustLocalUsers, Logger: logger,
 		AccessLogPath: resolvePath(cmp.Or(settings.AccessLog, defaultAccessLogName)), LogsAllUploads: settings.AccessLog != "",
 	}
 	if _, err := os.Stat(filepath.Dir(config.AccessLogPath)); err != nil {

@@ -52,6 +52,9 @@ const minUploadLimit Size = 16_000
 type GatewayConfig struct {
 	Listen string `toml:"listen"`
 	Token  string `toml:"token"`
+	// TrustLocalUsers lets every user's loopback clients write while there is no token. It is off because anyone could then
+	// write through a proxy or tunnel. Set it only on a machine that has none, as devnet does. See journal/bugs/k76-proxy-without-token.md.
+	TrustLocalUsers bool `toml:"trust_local_users"`
 	// Denylist and AccessLog are paths, which may be relative to the data directory.
 	Denylist  string `toml:"denylist"`
 	AccessLog string `toml:"access_log"`

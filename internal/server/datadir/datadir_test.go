@@ -67,7 +67,7 @@ func TestFormatRoundTrips(t *testing.T) {
 	expected := Config{
 		Capacity: 2<<40 + 1, LogLevel: slog.LevelDebug, PruneLogRetentionDays: 400,
 		Peers:   PeersConfig{Listen: []string{"/ip4/127.0.0.1/tcp/1"}, Advertise: []string{}, Bootstrap: []string{"a", "b"}, UploadLimit: 5e6, MaxConnections: 9},
-		Gateway: GatewayConfig{Listen: "[::]:2", Token: "\"\n[debug]\\<"},
+		Gateway: GatewayConfig{Listen: "[::]:2", Token: "\"\n[debug]\\<", TrustLocalUsers: true},
 		Debug:   DebugConfig{PprofListen: "localhost:3", PartitionFile: "../partition.json"},
 	}
 	content, err := expected.Format("batch_count = 3")

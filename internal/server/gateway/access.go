@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/subtle"
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
+	"github.com/fenwick-commons/fenwick/internal/platform/sockowner"
 	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 )
 
@@ -39,6 +42,9 @@ type accessPolicy struct {
 	// isExposed is true if the configuration exposes the gateway: by its listen address, or by a token for use behind a proxy.
 	isExposed   bool
 	crossOrigin *http.CrossOriginProtection
+	// userID is the node's user. Unless trustsLocalUsers is set, no other one writes without a token.
+	userID           int
+	trustsLocalUsers bool
 }
 
 func newAccessPolicy(config Config) accessPolicy {
@@ -48,6 +54,7 @@ func newAccessPolicy(config Config) accessPolicy {
 		tokens:      config.Tokens,
 		isExposed:   config.Token != "" || config.ListenAddress != "" && !isLoopback(config.ListenAddress),
 		crossOrigin: http.NewCrossOriginProtection(),
+		userID:      os.Geteuid(), trustsLocalUsers: config.TrustsLocalUsers,
 	}
 }
 
@@ -102,7 +109,28 @@ func (p *accessPolicy) identifyWriter(r *http.Request) (caller, error) {
 	case !isLoopback(r.RemoteAddr):
 		return caller{}, newError(schema.CodeForbidden, "%s from %s needs a token, and this gateway has none configured", r.Method, r.RemoteAddr)
 	}
+	if err := p.checkClientUser(r); err != nil {
+		return caller{}, newError(schema.CodeForbidden, "%s needs a token unless it is from the node's user, %d, but %v: see \"fenwick token create\"", r.Method, p.userID, err)
+	}
 	return caller{}, checkHost(r)
+}
+
+// checkClientUser returns an error unless the node's user, who can read admin.token anyway, owns the client's socket.
+// Nothing in a request distinguishes a tunnel from a local client.
+func (p *accessPolicy) checkClientUser(r *http.Request) error {
+	serverAddress, hasSocket := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	if p.trustsLocalUsers || !hasSocket { // Only the node's own process can call ServeHTTP without a connection.
+		return nil
+	}
+	client, _ := netip.ParseAddrPort(r.RemoteAddr) // An invalid address matches no socket.
+	server, _ := netip.ParseAddrPort(serverAddress.String())
+	userID, err := sockowner.FindUserID(client, server)
+	if err != nil {
+		return fmt.Errorf("the client's user is unknown (%w)", err)
+	} else if userID != p.userID {
+		return fmt.Errorf("the client's user is %d", userID)
+	}
+	return nil
 }
 
 var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}

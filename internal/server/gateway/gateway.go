@@ -47,9 +47,10 @@ type Config struct {
 	// PruneLogDirectory is the node's prune-log directory, which the gateway only reads.
 	PruneLogDirectory string
 	// Once Token is set or Tokens has had one, every write needs a token, on loopback too.
-	// Until then, only loopback clients can write. Tokens may be nil.
-	Token  string
-	Tokens *tokens.Registry
+	// Until then, only loopback clients of the node's user can write, or with TrustsLocalUsers those of any. Tokens may be nil.
+	Token            string
+	Tokens           *tokens.Registry
+	TrustsLocalUsers bool
 	// Denylist may be nil.
 	Denylist *denylist.File
 	// AccessLogPath, unless empty, receives the uploads with one of Tokens, or every upload if LogsAllUploads is set.

@@ -3,9 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http/httptest"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -20,7 +18,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/server/denylist"
 	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // publicFixture is a gateway with the token "clerk", which has a quota of 1,000 bytes.
@@ -57,17 +54,6 @@ func TestHTTP10IsNoLoopbackClient(t *testing.T) {
 	request := newRequest("POST", "/v1/records", nil)
 	request.Proto, request.ProtoMinor = "HTTP/1.0", 0
 	expectStatus(t, New(Config{Node: fakenode.New()}), request, 403)
-}
-
-// nginx from 1.29.7 on, and any TCP tunnel, send exactly this request for a remote client.
-func TestKnownBugUnmarkedProxyIsALoopbackClient(t *testing.T) {
-	node := fakenode.New()
-	New(Config{Node: node}).ServeHTTP(httptest.NewRecorder(), newRequest("POST", "/v1/records", nil))
-	var symptom error
-	if node.GetWriteCount() > 0 {
-		symptom = errors.New("a gateway without a token stored a record that may be from anyone")
-	}
-	knownbug.Expect(t, "unmarked-proxy", symptom)
 }
 
 func TestNamedToken(t *testing.T) {

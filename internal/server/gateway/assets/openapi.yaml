@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     The HTTP interface of a Fenwick node. Every GET also answers HEAD. If the gateway has a token, every other method
-    needs one, except for a small check; if it has none, only loopback clients may use those methods. A named token
+    needs one, except for a small check; if it has none, only the node's user may use them, on loopback. A named token
     may upload, check and get receipts.
 paths:
   /v1/records:
