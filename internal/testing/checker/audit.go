@@ -23,6 +23,8 @@ type Audit struct {
 	// Deleted is nil, and DecidedAt zero, if the log has no outcome.
 	Deleted   bitmap
 	DecidedAt time.Time
+	// OutcomeLoggedAt is the time of the outcome's entry. The pruner removes the records between DecidedAt and this time.
+	OutcomeLoggedAt time.Time
 	// ChangedGroups has, by index in Keys, each group at the decision that differs from Group, the challenged one.
 	ChangedGroups map[int][]Hash
 }
@@ -40,6 +42,14 @@ func (a *Audit) getInterval() Interval {
 		return Interval{a.ChallengedAt, endOfTime}
 	}
 	return Interval{a.ChallengedAt, a.DecidedAt}
+}
+
+// getRemovalInterval returns the time in which the pruner removed the records that the audit's outcome lists.
+func (a *Audit) getRemovalInterval() Interval {
+	if a.OutcomeLoggedAt.Before(a.DecidedAt) {
+		return Interval{a.DecidedAt, a.DecidedAt}
+	}
+	return Interval{a.DecidedAt, a.OutcomeLoggedAt}
 }
 
 // listProvers returns the members that proved Keys[index].

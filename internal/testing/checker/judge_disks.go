@@ -64,7 +64,7 @@ func (j *judge) checkDisks() {
 // disk fault, such as a power loss, can have cost the outcome.
 func (j *judge) isDeletionLogged(deleted replica, window Interval) bool {
 	window = window.widen(j.clockSkew, j.clockSkew)
-	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool { return audit.getInterval().overlaps(window) }) ||
+	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool { return audit.getRemovalInterval().overlaps(window) }) ||
 		slices.ContainsFunc(j.interruptions[deleted], func(commit Interval) bool {
 			return commit.overlaps(window) && (j.header.External || j.hasFault(deleted.node, Interval{commit.Start, window.End}, EffectDegraded, EffectDiskFailed, EffectFull))
 		})

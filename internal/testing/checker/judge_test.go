@@ -236,6 +236,12 @@ func TestJudge(t *testing.T) {
 			r.addFault(EffectDegraded, 41, 42, r.nodes[7])
 		}, "P5"},
 		{"second deletion of a record stored again", func(r *testRun) { r.Inventories[11].Interval = getTestInterval(50, 51) }, "P5"},
+		{"inventory between the decision and the removal", func(r *testRun) {
+			r.Inventories[11].Interval, r.getAudit().OutcomeLoggedAt = getTestInterval(41.1, 41.2), getTestTime(41.3)
+		}, ""},
+		{"inventory after the outcome", func(r *testRun) {
+			r.Inventories[11].Interval, r.getAudit().OutcomeLoggedAt = getTestInterval(41.4, 41.5), getTestTime(41.3)
+		}, "P5"},
 		{"invalid log", func(r *testRun) { r.logs[0].Err = errors.New("broken chain") }, "P5"},
 
 		{"surplus remains", func(r *testRun) { r.getFinalDisk(7).Keys, r.getFinalDisk(7).Scan.Keys = []Hash{r.key}, []Hash{r.key} }, "P6"},

@@ -157,7 +157,9 @@ func (p *logParser) parseFile(path string) error {
 func (p *logParser) parseEntry(entry []byte, number uint32, location string) (err error) {
 	signed := entry[:len(entry)-ed25519.SignatureSize-checksumSize]
 	entryHash, fields := Hash(sha256.Sum256(signed)), &fieldReader{rest: signed[4:]}
-	entryType, statedNumber, _, previousHash := fields.readBytes(1)[0], fields.readUint32(), fields.readBytes(16), fields.readHash()
+	entryType, statedNumber, loggedAt := fields.readBytes(1)[0], fields.readUint32(), fields.readTime()
+	fields.readUint64() // uptime
+	previousHash := fields.readHash()
 	switch {
 	case statedNumber != number || (entryType == 'H') != (number == 0):
 		return fmt.Errorf("type %q with number %d is out of order", entryType, statedNumber)
@@ -169,7 +171,7 @@ func (p *logParser) parseEntry(entry []byte, number uint32, location string) (er
 		p.intents[number] = len(p.audits)
 		err = p.parseIntent(fields, Audit{Location: location, EntryHash: entryHash, Pruner: p.pruner.position, Proofs: map[Hash]bitmap{}})
 	case entryType == 'O':
-		err = p.parseOutcome(fields)
+		err = p.parseOutcome(fields, loggedAt)
 	case entryType != 'S':
 		return fmt.Errorf("unknown type %q", entryType)
 	}
@@ -318,7 +320,7 @@ func (p *logParser) parseRingAssignments(fields *fieldReader, parties []certific
 	return nil
 }
 
-func (p *logParser) parseOutcome(fields *fieldReader) error {
+func (p *logParser) parseOutcome(fields *fieldReader, loggedAt time.Time) error {
 	number := fields.readUint32()
 	index, isOpen := p.intents[number]
 	if !isOpen {
@@ -326,7 +328,7 @@ func (p *logParser) parseOutcome(fields *fieldReader) error {
 	}
 	delete(p.intents, number)
 	audit := &p.audits[index]
-	audit.DecidedAt, audit.ChangedGroups = fields.readTime(), map[int][]Hash{}
+	audit.DecidedAt, audit.OutcomeLoggedAt, audit.ChangedGroups = fields.readTime(), loggedAt, map[int][]Hash{}
 	for range p.readAddedCount(fields) {
 		start, end, group := int(fields.readUint32()), int(fields.readUint32()), make([]Hash, groupSize)
 		for memberIndex := range group {
