@@ -43,6 +43,7 @@ func TestRules(t *testing.T) {
 		{`\` + hexKey + `  a\nb`, cidV1, []string{""}, nil},
 		{"version: 1\nname: list\nhints:\n  a: b\n---\n/ipns/example.org\n" + root, cidV1, []string{""}, nil},
 		{"---\r\n" + root + "/a%20b/c/", cidV1, []string{"a b/c"}, []string{"", "a b", "a b/c/d"}},
+		{root + "/a reason:court # order 7", cidV1, []string{"a"}, []string{""}},
 		{root + "/*", cidV1, []string{"", "a"}, nil},
 		{root + "/ab/*", cidV1, []string{"ab", "abc", "ab/c"}, []string{"", "a"}},
 		{root + "/a%2A", cidV1, []string{"a*"}, []string{"ab"}},
@@ -71,7 +72,7 @@ func TestRules(t *testing.T) {
 func TestInvalidLineIsNamed(t *testing.T) {
 	for content, expected := range map[string]string{
 		"name: a\n---\n\n/ipfs/typo": "line 4", "//0OIl": "line 1", cidV0 + "/%zz": "line 1",
-		"version: 2\n---\n": "version 2", "[\n---\n": "YAML",
+		"version: 2\n---\n": "version 2", "[\n---\n": "YAML", "/ipfs/" + cidV0 + "/annual report.pdf": "%20",
 	} {
 		list, err := Parse(content + "\n" + legacyCID)
 		if err == nil || !strings.Contains(err.Error(), expected) || !list.IsDenied(getKey(legacyCID), "") {

@@ -44,12 +44,12 @@ func Parse(content string) (*List, error) {
 	}
 	for line := range strings.Lines(content) {
 		lineNumber++
-		fields := strings.Fields(line) // The fields after the rule are hints, of which the format defines none.
+		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
 		rule, isAllowed := strings.CutPrefix(fields[0], "!")
-		if err := list.addRule(rule, decision{lineNumber, !isAllowed}); err != nil {
+		if err := list.addRule(rule, fields[1:], decision{lineNumber, !isAllowed}); err != nil {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("line %d: rule %.200q: %w", lineNumber, fields[0], err))
 		} else {
 			list.ruleCount++
@@ -71,7 +71,20 @@ func checkHeader(text string) error {
 	return nil
 }
 
-func (l *List) addRule(rule string, effect decision) error {
+// checkHints rejects the remainder of a path that has an unescaped space. The format defines no hint, so their values are ignored.
+func checkHints(hints []string) error {
+	for _, hint := range hints {
+		if strings.HasPrefix(hint, "#") {
+			break
+		}
+		if !strings.Contains(hint, ":") {
+			return fmt.Errorf("the path is followed by %.200q, expected a hint NAME:VALUE; write a space in a path as %%20", hint)
+		}
+	}
+	return nil
+}
+
+func (l *List) addRule(rule string, hints []string, effect decision) error {
 	if doubleHash, isHashed := strings.CutPrefix(rule, "//"); isHashed {
 		return l.addDoubleHash(doubleHash, effect)
 	}
@@ -87,6 +100,11 @@ func (l *List) addRule(rule string, effect decision) error {
 		}
 		if key, err = tree.ExtractKey(id); err != nil {
 			return nil //nolint:nilerr // The rule is valid, but no record has such a CID.
+		}
+	}
+	if escapedPath != "" {
+		if err := checkHints(hints); err != nil {
+			return err
 		}
 	}
 	escapedPath, isPrefix := strings.CutSuffix(escapedPath, "*")
