@@ -52,7 +52,7 @@ The first version accepted a copy of a sealed directory. With 8 of 9 processes r
 So a start is not clean after a move to another filesystem, a `chown` or a backup by hard links, nor is a first start in a directory that was created on another machine.
 
 If all running members return to filesystem or disk snapshots of one clean stop, every disk and message is as after a clean restart. A record whose last copy is on a stopped member then gets 404, where it got 503.
-No rule can answer 404 in one case and 503 in the other. `TestKnownBugSnapshotsOfOneCleanStopHideAStoppedHolder` shows it. It takes the record's other 4 holders, and 2/3 of their panels.
+No rule can answer 404 in one case and 503 in the other. [The boot marker](#a-witness-inherits-only-within-one-boot) later closed most of this. It takes the record's other 4 holders, and 2/3 of their panels.
 Any other member of those panels that has run or stopped cleanly since refutes the claim, which is why one refutation outweighs a quorum. A liar gains nothing by that: it makes a member suspect once, as a crash does.
 
 ## Results
@@ -81,3 +81,31 @@ Heartbeats rose from 2,977 to 4,535 and from 7,467 to 9,142 for the first start.
   With a permanent loss and a restart of all forced into every round, 79 of 100 seeds need a revocation after crashes, and 15 after SIGTERM. Most of those 15 also have crashes or joins.
 
 **A return to the original directory is the same case.** A rename changes neither the inode nor the change time of the table file. 9 processes ran on copies and stored records, and 8 then got their original directories back by `mv`. All 8 started clean, and 64 of 64 records of the stopped ninth got 404. With `membership/stopped` deleted first, all got 503.
+
+## A witness inherits only within one boot
+
+The two cases above were wrong 404s that a6acd1e did not have. Every disk and message is as after a clean restart, so only evidence from outside the disks can tell them apart.
+
+| Option | Verdict |
+| --- | --- |
+| A witness inherits nothing | Sound, but it gives up K99: an upgrade of all nodes confirms nobody. |
+| A seal expires after 10 minutes | A rollback within that time still gets 404, a slow upgrade loses K99, and it trusts the wall clock. |
+| No receipts until the seal has expired | That closes the window, but stops all writes for up to 10 minutes after each restart of all nodes. |
+| The change time of the data directory | It misses a renamed parent, a run on a copy at another path, and every snapshot. |
+| A file on another disk | A snapshot of a whole machine restores it too. |
+| **A file in memory** | Chosen. |
+
+A clean stop creates the empty file `/dev/shm/fenwick-KEY`, and saves its stamp in `membership/stopped`. Every start removes it. A node inherits its knowledge as a witness only if it has removed the file with that stamp.
+Its own claim needs no such file, so a node that reboots by itself still starts clean. The model's faults `snapshots` restore a witness together with its own panel, and give a counterexample without this guard.
+
+| 24 simulated members on one ring, one seed | Until all vote |
+| --- | --- |
+| Clean restart of all processes | 0.42 s |
+| Clean reboot of all machines, which waits for 5 rounds of testimony in vain | 2.05 s |
+| Power loss of all | 0.35 s |
+
+**Cost.** If over a third of a panel reboots with its subject, that start is suspect until it has compared its cells, as every start was at a6acd1e. With a member missing for good, that needs a revocation.
+The same holds for containers that get a new `/dev/shm` at each start, and for macOS.
+
+**What remains.** The nodes run on other machines, or in containers with their own `/dev/shm`, and return to the first ones, which have not rebooted. Those machines then have exactly the state that a clean restart leaves, in memory too, and K99 demands 404 for that.
+A snapshot of a virtual machine with its memory is the same case. `TestKnownBugReturnToRunningMachinesHidesAStoppedHolder` shows it.

@@ -28,6 +28,13 @@ func init() {
 		{"a returner confirms", byModel("eviction"), []edit{{rules, " && slices.Contains(t.claim.Panel, from)", ""}}},
 		{"a refutation is ignored", detectByTest("rules/cleanstop", "TestOneRefutationOutweighsAQuorum"), []edit{{rules, "\t\tt.DropClaim()\n", ""}}},
 		{"the seal outlasts a start", byDisk("crash before the first heartbeat"), []edit{{sealer, "RetryWithReserve(s.marker.remove)", "RetryWithReserve(func() error { return nil })"}}},
+		{"a witness inherits from any disk", byModel("snapshots"), []edit{{rules, "t.claim = &seal; isLatest", "t.claim = &seal; true"}}},
+		{"any boot marker counts", detectByTest("testing/sim", "TestSnapshotsOfOneCleanStopDoNotHideAStoppedHolder"), []edit{
+			{sealer, "removedStamp == bootStamp", `bootStamp != ""`},
+		}},
+		{"the boot marker outlasts a start", detectByTest("testing/sim", "TestSnapshotsAfterACrashDoNotHideAStoppedHolder"), []edit{
+			{"protocol/membership/stopmarker.go", "m.fs.Remove(m.name) != nil", "false"},
+		}},
 		{"a copied table has a seal", detectByTest("testing/sim", "TestCopiesOfOneCleanStopDoNotHideAStoppedHolder"), []edit{
 			{sealer, " && isSealed(service.state.tableFile)", ""},
 		}},

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 )
@@ -27,6 +28,14 @@ func NewOS(root string) (*OS, error) { return openOS(root, false) }
 
 // NewReadOnlyOS returns an FS at the existing directory root that refuses every modification.
 func NewReadOnlyOS(root string) (*OS, error) { return openOS(root, true) }
+
+// OpenMemory returns the machine's shared tmpfs, which a reboot empties, or nil if it has none.
+var OpenMemory = sync.OnceValue(func() FS {
+	if memory, err := NewOS("/dev/shm"); err == nil && memory.typeName == typeTmpfs {
+		return memory
+	}
+	return nil
+})
 
 func openOS(directory string, readOnly bool) (*OS, error) {
 	root, err := os.OpenRoot(directory)

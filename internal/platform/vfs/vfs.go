@@ -92,7 +92,8 @@ type FileInfo struct {
 	ChangeTime int64
 }
 
-// Stamp differs after any program has modified or replaced a file. Only a snapshot below the filesystem restores it.
+// Stamp differs after any program has modified, renamed or replaced a file. It stays the same if a directory above the file
+// is renamed or mounted elsewhere, and a snapshot of the filesystem or the disk restores it.
 type Stamp uint64
 
 // ComputeStamp returns the stamp of the file.

@@ -1,13 +1,10 @@
 package membership
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
@@ -15,10 +12,6 @@ import (
 )
 
 // This file applies the rules of package cleanstop to the table and the standing.
-
-// stopMarkerName is the file without which a seal is void. Removing it at a start is cheaper than rewriting the table.
-// It has the stamp of the table file, or of FirstStartFile, so a copy of the data directory has no valid seal.
-const stopMarkerName = "stopped"
 
 // savedSeal is in each state that a process saves after it has stopped.
 type savedSeal struct {
@@ -37,11 +30,14 @@ type StoreSummary struct {
 type Sealer struct {
 	service *Service
 	marker  *stateFile
+	boot    bootMarker
 
 	// The mutex of service protects the fields below.
 
 	// loaded is the seal of the previous process until OpenSeal, or nil.
 	loaded *cleanstop.Seal
+	// isLatest is true if the boot marker was that of loaded.
+	isLatest bool
 	// isStopped ends leases and grants. finalStore is nil until Seal.
 	isStopped  bool
 	finalStore *StoreSummary
@@ -52,6 +48,7 @@ func (s *Service) GetSealer() *Sealer { return s.sealer }
 
 // load durably invalidates the seal of state, and applies it to ledger if it was valid. view is that of state.
 func (s *Sealer) load(state *savedState, view *View, ledger *voting.Ledger) error {
+	removedStamp := s.boot.remove()
 	content, err := s.marker.read()
 	if err != nil || len(content) == 0 {
 		return err
@@ -59,9 +56,11 @@ func (s *Sealer) load(state *savedState, view *View, ledger *voting.Ledger) erro
 	if err := s.marker.account.RetryWithReserve(s.marker.remove); err != nil {
 		return fmt.Errorf("remove %s: %w", s.marker.name, err)
 	}
+	sealedStamp, bootStamp := parseStopMarker(content)
+	s.isLatest = removedStamp != "" && removedStamp == bootStamp
 	isSealed := func(file *stateFile) bool {
-		expected, err := encodeStopMarker(file.fs, file.name)
-		return err == nil && bytes.Equal(content, expected)
+		stamp, err := readStamp(file.fs, file.name)
+		return err == nil && stamp == sealedStamp
 	}
 	service := s.service
 	isNewFounder := state.Authority == nil && service.tableState == lifecycle.TableInitial && service.isFounder[view.Self.Position()]
@@ -74,21 +73,6 @@ func (s *Sealer) load(state *savedState, view *View, ledger *voting.Ledger) erro
 		ledger.RestoreSealed(state.Seal.Ledger, service.getHolderExpiry())
 	}
 	return nil
-}
-
-// encodeStopMarker returns the content of a marker that is valid until the file sealedName is modified or replaced.
-func encodeStopMarker(fileSystem vfs.FS, sealedName string) ([]byte, error) {
-	info, err := fileSystem.Stat(sealedName)
-	return fmt.Appendf(nil, "%016x\n", info.ComputeStamp()), err
-}
-
-// createFirstStopMarker validates the first seal of a node whose FirstStartFile has just been written.
-func createFirstStopMarker(fileSystem vfs.FS) error {
-	content, err := encodeStopMarker(fileSystem, FirstStartFile)
-	if err := errors.Join(err, fileSystem.MakeDirectory(stateDirectory), fileSystem.SyncDirectory(".")); err != nil {
-		return err
-	}
-	return vfs.ReplaceFile(fileSystem, stateDirectory+"/"+stopMarkerName, content)
 }
 
 func buildFirstSeal(view *View) cleanstop.Seal {
@@ -114,7 +98,7 @@ func (s *Sealer) OpenSeal(digestKeys func() cleanstop.KeyDigest) bool {
 	keys := digestKeys()
 	s.service.mutex.Lock()
 	defer s.service.mutex.Unlock()
-	isOpened := s.service.leases.restarts.OpenSeal(*s.loaded, keys)
+	isOpened := s.service.leases.restarts.OpenSeal(*s.loaded, keys, s.isLatest)
 	s.loaded = nil
 	s.publishAwaited()
 	return isOpened
@@ -136,7 +120,7 @@ func (s *Sealer) Seal(store StoreSummary) error {
 	if err := s.service.SaveTable(); err != nil {
 		return err
 	}
-	content, err := encodeStopMarker(s.marker.fs, s.service.state.tableFile.name)
+	content, err := prepareStopMarker(s.marker.fs, s.service.state.tableFile.name, s.boot)
 	if err != nil {
 		return err
 	}

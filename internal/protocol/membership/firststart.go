@@ -24,12 +24,12 @@ func formatFirstStart(key identity.PrivateKey) string {
 	return fmt.Sprintf("%x", key.Sign([]byte(firstStartDomain)))
 }
 
-// CreateFirstStartFile marks the node with key, whose data directory is fileSystem, as new.
-func CreateFirstStartFile(fileSystem vfs.FS, key identity.PrivateKey) error {
+// CreateFirstStartFile marks the node with key, whose data directory is fileSystem, as new. memory is as Config.MemoryFS.
+func CreateFirstStartFile(fileSystem, memory vfs.FS, key identity.PrivateKey) error {
 	if err := vfs.ReplaceFile(fileSystem, FirstStartFile, []byte(formatFirstStart(key)+"\n")); err != nil {
 		return err
 	}
-	return createFirstStopMarker(fileSystem)
+	return createFirstStopMarker(fileSystem, newBootMarker(memory, key.Public()))
 }
 
 // isFor reports whether f, the FirstStartFile, exists and is that of key.

@@ -29,7 +29,7 @@ func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
 		},
 		"key restored into a new directory": func(n *testNetwork, index int) error {
 			n.disks[index] = memfs.New(1)
-			return CreateFirstStartFile(n.disks[index], n.authority)
+			return CreateFirstStartFile(n.disks[index], nil, n.authority)
 		},
 		"damaged table": func(n *testNetwork, index int) error { return n.damageFile(index, "table") },
 		"damaged log":   func(n *testNetwork, index int) error { return n.damageFile(index, "log") },

@@ -29,8 +29,10 @@ import (
 
 // Config holds a Service's identity and dependencies.
 type Config struct {
-	Runtime     sched.Runtime
-	FS          vfs.FS
+	Runtime sched.Runtime
+	FS      vfs.FS
+	// MemoryFS, unless nil, lasts until the machine reboots. Without it, the node confirms no clean start across its own restart.
+	MemoryFS    vfs.FS
 	Account     *quota.Account
 	Client      *rpc.Client
 	Logger      *slog.Logger
@@ -132,7 +134,7 @@ func New(config Config) (*Service, error) {
 	s.features = newFeatureGate(config)
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
 	s.gossip, s.state = newGossiper(s), newStateStore(config, s)
-	s.sealer = &Sealer{service: s, marker: newStateFile(config, stopMarkerName)}
+	s.sealer = &Sealer{service: s, marker: newStateFile(config, stopMarkerName), boot: newBootMarker(config.MemoryFS, config.Key.Public())}
 	s.retirer = &retirer{service: s, signal: runtime.NewSignal()}
 	s.downloader = &tableDownloader{service: s, mutex: sched.NewMutex(runtime)}
 	s.snapshots = &snapshotStore{file: newStateFile(config, "snapshot")}

@@ -69,7 +69,7 @@ func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
 func (n *testNetwork) admitMember(position placement.Position) identity.Certificate {
 	certificate := identity.IssueCertificate(n.authority, deriveTestKey(len(n.keys)).Public(), position)
 	n.keys, n.certificates, n.disks = append(n.keys, certificate.PublicKey), append(n.certificates, certificate), append(n.disks, memfs.New(1))
-	if err := CreateFirstStartFile(n.disks[len(n.disks)-1], deriveTestKey(len(n.keys)-1)); err != nil {
+	if err := CreateFirstStartFile(n.disks[len(n.disks)-1], nil, deriveTestKey(len(n.keys)-1)); err != nil {
 		n.Fatal(err)
 	}
 	n.services, n.processes = append(n.services, nil), append(n.processes, nil)

@@ -194,7 +194,7 @@ func (n *testNode) finishCatchUp() {
 
 func (n *testNode) start(runtime sched.Runtime, link transport.Transport, network *identity.Network, key identity.PrivateKey, certificate identity.Certificate) {
 	fs, client, logger := memfs.New(1), rpc.NewClient(runtime, link, key.Public()), slog.New(slog.DiscardHandler)
-	if err := membership.CreateFirstStartFile(fs, key); err != nil {
+	if err := membership.CreateFirstStartFile(fs, nil, key); err != nil {
 		panic(err)
 	}
 	account := requireValue(quota.Open(fs, 1<<26))

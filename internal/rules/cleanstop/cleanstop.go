@@ -65,11 +65,15 @@ type Tracker struct {
 }
 
 // OpenSeal claims the succession of seal, and reports whether it has: keys must be those of the seal.
-func (t *Tracker) OpenSeal(seal Seal, keys KeyDigest) bool {
+// isLatest is evidence from outside the disk that no process has followed the seal. Without it the node inherits nothing
+// as a witness, or members that were restored together would confirm each other.
+func (t *Tracker) OpenSeal(seal Seal, keys KeyDigest, isLatest bool) bool {
 	if keys != seal.Keys {
 		return false
 	}
-	t.claim, t.witness = &seal, seal.Witness.inherit()
+	if t.claim = &seal; isLatest {
+		t.witness = seal.Witness.inherit()
+	}
 	return true
 }
 

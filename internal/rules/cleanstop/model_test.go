@@ -42,6 +42,8 @@ type modelMember struct {
 	isUnawareOfEviction bool
 	// lastLeasedID is the latest process that the member's own panel has heard, whatever its disk.
 	lastLeasedID uint64
+	// lacksBootMarker applies to the next start. Other restores keep the marker, as after a process on another machine.
+	lacksBootMarker bool
 }
 
 type model struct {
@@ -127,9 +129,9 @@ func (m *model) start(index int) {
 	m.lastProcessID++
 	member.processID, member.tracker, member.hasLease = m.lastProcessID, Tracker{}, false
 	if seal := member.disk.seal; seal != nil {
-		member.tracker.OpenSeal(*seal, digestRecords(member.disk.records))
+		member.tracker.OpenSeal(*seal, digestRecords(member.disk.records), !member.lacksBootMarker)
 	}
-	member.disk.seal = nil
+	member.disk.seal, member.lacksBootMarker = nil, false
 	m.updatePanels(index)
 }
 
@@ -236,6 +238,15 @@ var faultActions = map[string][]modelAction{
 		{"crash 1", func(m *model) { m.start(faultyIndex) }},
 		{"1 gets a lease", func(m *model) { m.acquireLease(faultyIndex) }},
 		{"1 gets a lease before its round has ended", func(m *model) { m.members[faultyIndex].hasLease = true }},
+	},
+	"snapshots": {
+		{"stop 1, back it up and start it", restartCleanly(faultyIndex)},
+		{"restore 1 together with its own panel", func(m *model) {
+			member := &m.members[faultyIndex]
+			member.disk, member.lastLeasedID, member.lacksBootMarker = member.backup, 0, true
+			m.start(faultyIndex)
+		}},
+		{"1 gets a lease", func(m *model) { m.acquireLease(faultyIndex) }},
 	},
 	"panel": {
 		{"4 displaces 1", func(m *model) { m.setPanel(4, 2, 3) }},

@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/server/gateway"
 	"github.com/fenwick-commons/fenwick/internal/server/node"
@@ -101,7 +102,7 @@ func Run(ctx context.Context, options Options) error {
 		Addresses: link.getStartAddresses(config.Peers), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
 		ShouldRejoin: options.Rejoin, Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
 	}, node.Environment{
-		Runtime: sched.System{}, FS: filesystem, Transport: link.transport,
+		Runtime: sched.System{}, FS: filesystem, MemoryFS: vfs.OpenMemory(), Transport: link.transport,
 		CheckReachable: link.transport.CheckReachable, GetReachabilityAlarm: link.transport.GetReachabilityAlarm,
 		GetHandshakeCount: link.transport.GetHandshakeCount,
 	})

@@ -69,7 +69,7 @@ func Create(path string, key identity.PrivateKey, config Config, tuning string) 
 		return err
 	}
 	if err := errors.Join(
-		membership.CreateFirstStartFile(fileSystem, key),
+		membership.CreateFirstStartFile(fileSystem, vfs.OpenMemory(), key),
 		textfile.Write(filepath.Join(path, KeyFile), FormatKey(key), 0o600),
 		textfile.Write(filepath.Join(path, ConfigFile), configContent, 0o600)); err != nil {
 		return err

@@ -66,7 +66,9 @@ type Tuning struct {
 type Environment struct {
 	Runtime sched.Runtime
 	// FS is rooted at the data directory.
-	FS        vfs.FS
+	FS vfs.FS
+	// MemoryFS is as in membership.Config.
+	MemoryFS  vfs.FS
 	Transport transport.Transport
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node. A joining node then takes over nothing.
 	CheckReachable func() error
@@ -124,7 +126,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.membership, err = membership.New(membership.Config{
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap, ShouldRejoin: config.ShouldRejoin,
-		Statements: n.statements, Notaries: notaryCache, MaxFeatureLevel: identity.MaxFeatureLevel,
+		MemoryFS: environment.MemoryFS, Statements: n.statements, Notaries: notaryCache, MaxFeatureLevel: identity.MaxFeatureLevel,
 		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
 		GetStoredBytes: func() int64 { return n.store.GetStats().RecordBytes },
 	})

@@ -37,8 +37,21 @@ func (s *simulation) stopCleanly(members ...*member) {
 	tasks.Wait()
 }
 
+// clearMemory is the effect of a reboot on the stopped members.
+func clearMemory(members ...*member) {
+	for _, m := range members {
+		for _, name := range listFiles(m.memory, ".") {
+			m.memory.LoseFile(name)
+		}
+	}
+}
+
+// rebootMembers reboots the machines of members in every second call, and otherwise restarts only their processes.
 func (s *simulation) rebootMembers(members []*member) {
 	s.stopCleanly(members...)
+	if s.counts["clean restarts"]++; s.counts["clean restarts"]%2 == 0 {
+		clearMemory(members...)
+	}
 	s.restartAfter(s.drawOutage(), members...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/server/node"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
 
@@ -31,6 +32,8 @@ type member struct {
 	address       string
 	capacityBytes int64
 	disk          *disk
+	// memory is the node.Environment.MemoryFS of the machine.
+	memory *memfs.FS
 	// extraBootstrap is configured in addition to three random members.
 	extraBootstrap []transport.Peer
 	// hasNoBootstrap leaves those three out.
@@ -135,10 +138,10 @@ func (s *simulation) admitWithGrant(position placement.Position, grant identity.
 		missingSince: map[record.Key]time.Duration{}, destroyedAt: map[record.Key]time.Duration{}, votes: map[record.Key][]interval{},
 		receiptForgedAt: map[record.Key]time.Duration{},
 	}
-	m.address, m.disk = s.drawAddress(), s.newDisk()
+	m.address, m.disk, m.memory = s.drawAddress(), s.newDisk(), memfs.New(0)
 	terms := identity.TermFields{Serial: uint64(m.index + 1)}.WithGrant(grant)
 	m.certificate = identity.NewRootIssuer(s.authority).IssueCertificate(m.key.Public(), position, s.drawPrefixes(position), terms)
-	if err := membership.CreateFirstStartFile(m.disk.fs, m.key); err != nil {
+	if err := membership.CreateFirstStartFile(m.disk.fs, m.memory, m.key); err != nil {
 		s.fail(CheckStart, "%v: %v", m, err)
 	}
 	m.ringPositions = m.certificate.GetRingPositions()
@@ -182,7 +185,7 @@ func (s *simulation) startNode(m *member) {
 	run.bootstrap = config.Bootstrap
 	run.process.Go(func() {
 		errorCount := m.disk.countErrors()
-		started, err := node.Start(config, node.Environment{Runtime: run.process, FS: m.disk.fs, Transport: run.transport, CheckReachable: m.checkReachable})
+		started, err := node.Start(config, node.Environment{Runtime: run.process, FS: m.disk.fs, MemoryFS: m.memory, Transport: run.transport, CheckReachable: m.checkReachable})
 		if err != nil {
 			// The node must start on any disk that returns no I/O error, even a full or damaged one.
 			if m.disk.countErrors() == errorCount {

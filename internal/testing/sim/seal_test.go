@@ -101,7 +101,11 @@ func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
 		expected voting.Disk
 	}{
 		"clean stop": {func(f *guardFixture, m *member) { f.stopCleanly(m) }, voting.DiskIntact},
-		"crash":      {func(f *guardFixture, m *member) { f.stopNode(m, false) }, voting.DiskSuspect},
+		"reboot": {func(f *guardFixture, m *member) {
+			f.stopCleanly(m)
+			clearMemory(m)
+		}, voting.DiskIntact},
+		"crash": {func(f *guardFixture, m *member) { f.stopNode(m, false) }, voting.DiskSuspect},
 		"backup of an earlier stop": {func(f *guardFixture, m *member) {
 			backups := f.backUpAtCleanStop([]*member{m})
 			runAndWrite(f)
@@ -117,7 +121,7 @@ func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
 		}, voting.DiskSuspect},
 		"disk from before the first start": {func(f *guardFixture, m *member) {
 			unused := memfs.New(1)
-			requireSuccess(membership.CreateFirstStartFile(unused, m.key))
+			requireSuccess(membership.CreateFirstStartFile(unused, m.memory, m.key))
 			f.restoreSnapshot(m, unused)
 		}, voting.DiskSuspect},
 		"older store": {func(f *guardFixture, m *member) {
@@ -215,11 +219,14 @@ func TestSealedBackupsDoNotHideAStoppedHolder(t *testing.T) {
 }
 
 // readAfterRestoreOfOthers saves a record, stops every member, and starts all but one holder on the disk that getBackup returns.
-// It returns an error if the record is then not found.
-func (f *guardFixture) readAfterRestoreOfOthers(getBackup func(index int) *memfs.FS) error {
+// The members in crashed stop without a seal. It returns an error if the record is then not found.
+func (f *guardFixture) readAfterRestoreOfOthers(getBackup func(index int) *memfs.FS, crashed ...*member) error {
 	holder, written := f.nearest[0], f.createRecordInGroup()
 	f.checkConvergence()
 	f.callThrough(holder, f.writeRecord, written)
+	for _, m := range crashed {
+		f.stopNode(m, false)
+	}
 	f.stopCleanly(f.nearest...)
 	written.savedAt = 0 // The run's own check would end it.
 	for index, m := range f.nearest[1:] {
@@ -236,10 +243,11 @@ func (f *guardFixture) readAfterRestoreOfOthers(getBackup func(index int) *memfs
 func TestCopiesOfOneCleanStopDoNotHideAStoppedHolder(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
-		backups := f.backUpAtCleanStop(f.nearest)
+		getOriginal := f.moveToOtherMachines()
 		err := f.readAfterRestoreOfOthers(func(index int) *memfs.FS {
-			copyDirectory(backups[index].Clone(), backups[index], membershipDirectory)
-			return backups[index]
+			backup := getOriginal(index)
+			copyDirectory(backup.Clone(), backup, membershipDirectory)
+			return backup
 		})
 		f.require(err == nil, "%v", err)
 	})
@@ -250,7 +258,7 @@ func TestCopiesOfNewFoundersDoNotHideAStoppedHolder(t *testing.T) {
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		err := f.readAfterRestoreOfOthers(func(index int) *memfs.FS {
 			backup := memfs.New(1)
-			requireSuccess(membership.CreateFirstStartFile(backup, f.nearest[index].key))
+			requireSuccess(membership.CreateFirstStartFile(backup, f.nearest[index].memory, f.nearest[index].key))
 			content, err := vfs.ReadFile(backup, membership.FirstStartFile)
 			requireSuccess(errors.Join(err, vfs.ReplaceFile(backup, membership.FirstStartFile, content)))
 			return backup
@@ -259,11 +267,67 @@ func TestCopiesOfNewFoundersDoNotHideAStoppedHolder(t *testing.T) {
 	})
 }
 
-// Every running disk and every message is as after a clean restart with one member missing, where 404 is right.
-func TestKnownBugSnapshotsOfOneCleanStopHideAStoppedHolder(t *testing.T) {
+func TestSnapshotsOfOneCleanStopDoNotHideAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	for _, isRebooted := range []bool{false, true} {
+		runGuardTest(t, fmt.Sprintf("reboot %t", isRebooted), guardMemberCount, func(f *guardFixture) {
+			backups := f.backUpAtCleanStop(f.nearest)
+			err := f.readAfterRestoreOfOthers(func(index int) *memfs.FS {
+				if isRebooted {
+					clearMemory(f.nearest[index])
+				}
+				return backups[index]
+			})
+			f.require(err == nil, "%v", err)
+		})
+	}
+}
+
+// A start on any disk removes the boot marker, so a crash leaves none for the snapshot.
+func TestSnapshotsAfterACrashDoNotHideAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		backups := f.backUpAtCleanStop(f.nearest)
+		err := f.readAfterRestoreOfOthers(func(index int) *memfs.FS { return backups[index] }, f.nearest[1:]...)
+		f.require(err == nil, "%v", err)
+	})
+}
+
+// The members confirm nobody, so each compares its cells with all nearby members.
+func TestRebootOfAllMembersLeavesNobodySuspect(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		f.stopCleanly(f.nearest...)
+		clearMemory(f.nearest...)
+		f.restartAfter(0, f.nearest...)
+		f.sleep(f.networkFile.LeaseDuration())
+		for _, m := range f.nearest {
+			key := record.Key(m.certificate.Position)
+			disk, err := f.requestSummary(m, key).Report.Disk, f.readThrough(m, key)
+			f.require(disk == voting.DiskComplete && errors.Is(err, api.ErrNotFound), "%v reports Disk = %d, and its read returned %v", m, disk, err)
+		}
+	})
+}
+
+// moveToOtherMachines restarts every member on another machine. getOriginal moves the member with an index in f.nearest
+// back to its first machine, which has kept running, and returns its disk there.
+func (f *guardFixture) moveToOtherMachines() (getOriginal func(index int) *memfs.FS) {
+	f.stopCleanly(f.nearest...)
+	var disks, memories []*memfs.FS
+	for _, m := range f.nearest {
+		disks, memories, m.memory = append(disks, m.disk.fs.Clone()), append(memories, m.memory), memfs.New(0)
+	}
+	f.restartAfter(0, f.nearest...)
+	return func(index int) *memfs.FS {
+		f.nearest[index].memory = memories[index]
+		return disks[index]
+	}
+}
+
+// Every running machine and every message is as after a clean restart with one member missing, where 404 is right.
+func TestKnownBugReturnToRunningMachinesHidesAStoppedHolder(t *testing.T) {
 	t.Parallel()
 	runKnownBug(t, "snapshots-of-one-time", guardMemberCount, func(f *guardFixture) error {
-		backups := f.backUpAtCleanStop(f.nearest)
-		return f.readAfterRestoreOfOthers(func(index int) *memfs.FS { return backups[index] })
+		return f.readAfterRestoreOfOthers(f.moveToOtherMachines())
 	})
 }
