@@ -17,7 +17,7 @@ func init() {
 			{"rules/voting/saved.go", "l.DistrustDisk(record.RangeSet{record.FullRange})", ""},
 		}},
 		{"leaver counts as having handed everything over", detectByTest("testing/sim", "TestLeaveAfterALossDoesNotHideStoppedHolders"), []edit{
-			{"protocol/membership/ledger.go", "// It has finished a leave.\n\t\treturn voting.PresenceGone", "\nreturn voting.PresenceResolved"},
+			{"rules/voting/verdict.go", "case presence == PresenceGone:\n\t\t\tfaulty = append(faulty, faultyHolder{tenure.Position, holder.Keys})", "case presence == PresenceGone:"},
 		}},
 		{"no check for a silent newcomer", detectByTest("testing/sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
 			{"rules/voting/verdict.go", "s.IsNearbyCovered && ", ""},
@@ -55,7 +55,7 @@ func init() {
 			{"protocol/replication/summary.go", "standing, report := s.buildReport", "parts := s.summarizer.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nstanding, report := s.buildReport"},
 		}},
 		{"regained range stays complete", detectByTest("testing/sim", "TestRegainedRangeIsReconciledAgain"), []edit{
-			{"rules/voting/ledger.go", "l.applyEvent(previous.Subtract(responsibility), EventExit)", ""},
+			{"rules/voting/ledger.go", "l.applyEvent(&l.spans, previous.Subtract(responsibility), EventExit)", ""},
 		}},
 		{"comparison outlasts the loss of its range", detectByTest("testing/sim", "TestInterruptedReconciliationIsDiscarded/range is lost"), []edit{
 			{"rules/voting/span.go", "event == EventEnter || ", ""},

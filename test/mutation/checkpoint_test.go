@@ -4,10 +4,27 @@ func init() {
 	const rules, creator = "rules/voting/checkpoint.go", "protocol/checkpoint/creator.go"
 	byCreator := detectByTest("protocol/checkpoint", "TestCheckpointNeedsAWholeKeyList")
 	byModel, byTable := detectByTest("rules/voting", "TestEveryCheckpointHistory"), detectByTest("rules/voting", "TestCoverageIsByKeyAndIncarnation")
+	byResolution, byLedger := detectByTest("rules/voting", "TestEveryResolutionHistory"), detectByTest("rules/voting", "TestCoverableEvictions")
 	bySim := func(testName string) detector { return detectByTest("testing/sim", testName) }
 	registerMutations("checkpoint", []mutation{
-		{"an incomplete member creates one", byModel, []edit{{rules, "l.GetState(cell) != StateComplete || ", ""}}},
+		{"an incomplete member creates one", byModel, []edit{{rules, "!l.IsResolved(cell) || ", ""}}},
 		{"it covers an unresolved holder", byModel, []edit{{rules, "l.isFormerHolder(tenure.Position, cell)", "false"}}},
+		{"it covers an unseen holder", byResolution, []edit{{rules, "l.applyEvent(&l.resolved, record.RangeSet{record.FullRange}, EventInterrupt)", ""}}},
+		{"a pulled eviction is not unseen", detectByTest("protocol/membership", "TestPulledEvictionNeedsAnotherComparison"), []edit{
+			{"protocol/membership/merge.go", "s.unseenVersion = s.tableVersion + 1", ""},
+		}},
+		{"pruned keys stay resolved", byResolution, []edit{{rules, "l.applyEvent(&l.resolved, previous.Subtract(retained), EventExit)", ""}}},
+		{"an incomplete comparison resolves keys", byLedger, []edit{
+			{"rules/voting/ledger.go", "if isComplete && l.resolved.", "if event = EventCompareComplete; l.resolved."},
+		}},
+		{"lost keys stay resolved", detectByTest("rules/voting", "TestRandomHistoriesWithCheckpoints"), []edit{
+			{"rules/voting/ledger.go", "l.applyEvent(&l.resolved, keys, EventInterrupt)", ""},
+		}},
+		{"keys stay resolved across a restart", byLedger, []edit{{"rules/voting/saved.go", "update(saved.History,", "update(l.previouslyComplete,"}}},
+		{"an upgrade creates none", bySim("TestUpgradeAfterASettledEvictionRaisesNoAlarm"), []edit{{creator, "s.creator.isImporting = true", ""}}},
+		{"a fingerprint replaces a list", detectByTest("storage/checkpointlog", "TestFingerprintReplacesNoList"), []edit{
+			{"storage/checkpointlog/log.go", " && (next.hasList() || !entries[index].hasList())", ""},
+		}},
 		{"the store need not have its keys", byModel, []edit{{rules, "return len(listed) == 0", "return true"}}},
 		{"claims from outside the group count", byModel, []edit{{rules, "!s.Group.Contains(source.Position)", "false"}}},
 		{"two claims suffice", byModel, []edit{{rules, "return keysByCount[quorum.Intersecting]", "return keysByCount[quorum.MaxMissing]"}}},
@@ -24,7 +41,7 @@ func init() {
 		{"a loss during the scan is ignored", byCreator, []edit{{creator, "isUnchanged && !hasDamaged", "(isUnchanged || true) && !hasDamaged"}}},
 		{"a damaged record is left out", byCreator, []edit{{creator, "isUnchanged && !hasDamaged", "isUnchanged && (!hasDamaged || true)"}}},
 		{"an unfetchable key is left out", byCreator, []edit{{creator, " || c.replicator.HasUnfetchableKey(cell)", ""}}},
-		{"a node without a lease creates one", byCreator, []edit{{creator, "!before.MayVoteAbsent(c.Runtime.Now(), cell) || ", ""}}},
+		{"a node without a lease creates one", byCreator, []edit{{creator, "!c.mayCreate(before) || ", ""}}},
 		{"a claim outlasts a change of the group", bySim("TestCheckpointIsNotReportedAcrossAChangeOfTheGroup"), []edit{
 			{"protocol/replication/coverage.go", "s.Membership.GetStanding().Ledger.GetEpoch() != before.Ledger.GetEpoch()", "false"},
 		}},

@@ -2,7 +2,7 @@ package mutation
 
 func init() {
 	registerMutations("own damage", []mutation{
-		{"a lister that cannot supply a key accounts for evictions", detectByTest("rules/voting", "TestSourceWithALostRecordAccountsForNoEviction"), []edit{
+		{"a lost record leaves a history", detectByTest("rules/voting", "TestDroppedFormerHoldersLeaveNoHistory"), []edit{
 			{"core/cellreport/report.go", "= DiskSuspect, false, nil", "= DiskSuspect, r.HasHistory, nil"},
 		}},
 		{"an asker with a damaged copy is intact", detectByTest("testing/sim", "TestDamagedHolderKeepsItsEvictedHolders"), []edit{

@@ -20,15 +20,12 @@ func init() {
 			{"protocol/membership/revocation.go", "s.GetStanding().GetSnapshot().Omits(getTenure(sender))", "false"},
 		}},
 		{"an earlier comparison counts", byMembership("TestMarkerNeedsAComparisonAfterTheSnapshot"), []edit{
-			{table, " && finished.Epoch >= standing.compared.epoch", ""},
+			{"protocol/membership/publish.go", " || view.GetSnapshot().Marker != s.GetStanding().GetSnapshot().Marker", ""},
 		}},
 		{"former holders do not prevent coverage", byMembership("TestOmittedHolderPreventsCoverage"), []edit{
 			{table, "if holder.Keys.Overlaps(cell) {", "if false {"},
 		}},
 		{"no report names the marker", byGroupLoss, []edit{{"protocol/membership/view.go", "v.addMarker(nearby.Evicted)", "nearby.Evicted[:]"}}},
-		{"a history accounts for the marker", detectByTest("rules/voting", "TestHistoryDoesNotAccountForAMarker"), []edit{
-			{"rules/voting/forgotten.go", " && !evicted.IsMarker()", ""},
-		}},
 		{"the marker is not saved", byMembership("TestRetiredMemberStaysForgotten"), []edit{
 			{"protocol/membership/persist.go", "Retirement: s.table.retirement.mark,", ""},
 		}},

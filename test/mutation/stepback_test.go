@@ -38,11 +38,5 @@ func init() {
 		{"incomplete keys are compared with gained ones", detectByTest("protocol/replication", "TestHeldKeysAreComparedApartFromGainedOnes"), []edit{
 			{"protocol/replication/repair.go", "ListInterruptedCompleteKeys().Add(incomplete...)", "ListInterruptedCompleteKeys().Add(incomplete[:0]...)"},
 		}},
-		{"restart drops the history hint", detectByTest("rules/voting", "TestHistoryHintResolvesNoEviction"), []edit{
-			{"rules/voting/saved.go", " historyHint: saved.HistoryHint,", ""},
-		}},
-		{"history hint counts as history", detectByTest("rules/voting", "TestHistoryHintResolvesNoEviction"), []edit{
-			{"rules/voting/saved.go", "saved.PreviouslyComplete, historyHint:", "saved.PreviouslyComplete.Add(saved.HistoryHint...), historyHint:"},
-		}},
 	})
 }

@@ -17,12 +17,6 @@ func init() {
 		{"old evictions are a newcomer's former holders", detectByTest("protocol/membership", "TestNewcomerPullsEveryTombstone"), []edit{
 			{"protocol/membership/merge.go", "s.departures[:departureCount]", "s.departures[:max(departureCount, len(s.departures))]"},
 		}},
-		{"a node with a history disregards a pulled eviction", detectByTest("protocol/membership", "TestCatchUpPostponesThePull"), []edit{
-			{"protocol/membership/merge.go", " && !s.GetStanding().Ledger.HasHistory()", ""},
-		}},
-		{"tombstones are pulled during a catch-up", detectByTest("protocol/membership", "TestCatchUpPostponesThePull"), []edit{
-			{"protocol/membership/tombstonepull.go", " && s.GetStanding().Ledger.IsHistoryCurrent()", ""},
-		}},
 		{"one peer's word is enough for an old eviction", detectByTest("protocol/membership", "TestOldEvictionNeedsThePanel"), []edit{
 			{"protocol/membership/tombstonepull.go", "s.selectConfirmedEvictions(unverified)", "unverified"},
 		}},

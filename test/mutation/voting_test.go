@@ -20,8 +20,6 @@ func init() {
 		{"one evicted holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "len(verdict.Evicted) == 0", "len(verdict.Evicted) <= 1"}}},
 		{"unreadable disk counts as listed", byEnumeration, []edit{{"rules/voting/verdict.go", " && len(verdict.Unreadable) == 0", ""}}},
 		{"forgotten eviction is ignored", detectByTest("rules/voting", "TestEveryCombinationOfFates/empty entrant"), []edit{{"rules/voting/verdict.go", "s.appendForgottenEvictions(verdict.Evicted)", "verdict.Evicted"}}},
-		{"source without history accounts for an eviction", detectByTest("rules/voting", "TestSourceWithoutAHistoryAccountsForNoEviction"), []edit{{"rules/voting/forgotten.go", "s.Report.HasHistory && ", ""}}},
-		{"snapshot accounts for a later eviction", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/forgotten.go", " && known.Incarnation >= evicted.Incarnation", ""}}},
 		{"unknown omitted evictions are ignored", detectByTest("rules/voting", "TestOmittedEvictionsHideNoHolder"), []edit{{"rules/voting/verdict.go", "!s.hasOmittedEvictions() && ", ""}}},
 		{"omitted evictions leave no mark", detectByTest("rules/voting", "TestOmittedEvictionsHideNoHolder"), []edit{
 			{"core/cellreport/report.go", "NearbyEvictions{IsOmitted: true}", "NearbyEvictions{}"},
@@ -44,12 +42,10 @@ func init() {
 		{"list from a restored disk covers a source", detectByTest("testing/sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
 			{"protocol/replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
 		}},
-		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence == PresenceResolved", "presence >= PresenceGone"}}},
+		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence == PresenceEvicted && s.isCovered(tenure)", "presence == PresenceEvicted && s.isCovered(tenure), presence == PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"rules/voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"rules/voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},
-		{"incomplete node resolves an eviction", byEnumeration, []edit{{"rules/voting/ledger.go", "l.previouslyComplete.Covers(keys) && ", ""}}},
-		{"node resolves its own former holder", byEnumeration, []edit{{"rules/voting/ledger.go", " && !l.isFormerHolder(position, keys)", ""}}},
 		{"incomplete comparison verifies the disk", byEnumeration, []edit{{"rules/voting/ledger.go", "if isComplete && !l.", "if !l."}}},
 		{"incomplete comparison drops former holders", detectByTest("rules/voting", "TestCellsSettleSeparately"), []edit{{"rules/voting/ledger.go", "isComplete && l.resolveFormerHolders", "l.resolveFormerHolders"}}},
 		{"restart forgets former holders", detectByTest("rules/voting", "TestRestartKeepsFormerHoldersAndDeadlines"), []edit{
@@ -57,12 +53,6 @@ func init() {
 		}},
 		{"comparison resolves a later departure", detectByTest("rules/voting", "TestComparisonIgnoresLaterEvents"), []edit{{"rules/voting/ledger.go", "holder.since <= finished.Epoch && ", ""}}},
 		{"comparison verifies a later loss", detectByTest("rules/voting", "TestComparisonIgnoresLaterEvents"), []edit{{"rules/voting/ledger.go", "return epoch < l.distrustEpoch", "return false"}}},
-		{"node with lost records resolves an eviction", detectByTest("rules/voting", "TestResolvedEvictions"), []edit{
-			{"rules/voting/ledger.go", "l.previouslyComplete = l.previouslyComplete.Subtract(keys)", ""},
-		}},
-		{"restarted node resolves a new eviction", detectByTest("rules/voting", "TestResolvedEvictions"), []edit{
-			{"rules/voting/ledger.go", " && !slices.Contains(l.laterEvictions, position)", ""},
-		}},
 		{"stalled member counts as a holder", detectByTest("testing/sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
 			{"protocol/replication/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
 		}},

@@ -38,7 +38,7 @@ type Report struct {
 	HasUnreadableData bool
 	// Nearby is empty with DiskComplete. Ledger.BuildReport leaves it to the caller.
 	Nearby NearbyEvictions
-	// HasHistory reports that the source has completed the cell with this disk, so FormerHolders has all of Nearby.Evicted whose records it may lack.
+	// HasHistory reports that the source has completed the cell with this disk, and has been in its group since.
 	HasHistory bool
 	// PartialHistory is at most one range for which that holds, if it does not for the whole cell.
 	PartialHistory record.RangeSet
@@ -46,7 +46,7 @@ type Report struct {
 	Entrants []placement.Position
 }
 
-// MarkLostRecord corrects the report of a source that lacks a record which it may have had. Its comparisons then vouch for no evicted holder.
+// MarkLostRecord corrects the report of a source that lacks a record which it may have had.
 func (r *Report) MarkLostRecord() { r.Disk, r.HasHistory, r.PartialHistory = DiskSuspect, false, nil }
 
 // NearbyEvictions is what a source's member table says about the evictions near a cell.

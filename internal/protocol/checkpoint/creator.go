@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -15,6 +16,9 @@ import (
 // coverageMargin is how many active members a checkpoint reaches beyond the nearby ones. Departures bring those evictions nearer.
 const coverageMargin = quorum.GroupSize
 
+// maxGatherDelay lets the cells of one departure share a write. Until then, a crash of a whole group leaves that departure uncovered.
+const maxGatherDelay = 2 * time.Second
+
 // Replicator is the subset of replication.Service that the creation of checkpoints calls.
 type Replicator interface {
 	// HasUnfetchableKey reports whether the node knows of a record in a range that it lacks.
@@ -22,92 +26,113 @@ type Replicator interface {
 	CompareCompleteCells(record.RangeSet)
 }
 
-// creator is the task that creates checkpoints.
+// creator creates checkpoints. The mutex of the Service protects its fields.
 type creator struct {
 	*Service
 	replicator Replicator
 	// verified has the keys whose checkpoints were found valid since distrustEpoch, and stay so until the node loses records.
 	verified      record.RangeSet
 	distrustEpoch voting.Epoch
+	// isImporting is true while the resolved keys are those of an upgraded ledger, which need no lease.
+	isImporting bool
 }
 
-// Start starts the creation of checkpoints.
+// Start saves the checkpoints of an upgraded ledger, and starts the task that creates further ones.
+// It must follow the report of the store's losses, and precede the node's first message.
 func (s *Service) Start(replicator Replicator) {
-	c := &creator{Service: s, replicator: replicator}
-	s.Runtime.Go(func() {
-		// All cells that become due between two passes share one write. The first passes are early, because an upgraded node has no checkpoint.
-		interval := sched.Backoff{First: s.Network.DepartureTimeout() / 8, Max: s.Network.DepartureTimeout()}
-		for marker := (voting.Tenure{}); ; {
-			sched.Sleep(s.Runtime, interval.NextDelay())
-			c.runPass()
-			standing := s.Membership.GetStanding()
-			c.requestComparisons(standing)
-			if latest := standing.GetSnapshot().Marker; latest != marker {
-				marker = latest
-				interval.Reset()
-			}
-		}
-	})
+	s.creator = &creator{Service: s, replicator: replicator}
+	if resolved := s.Membership.GetStanding().Ledger.ListResolvedKeys(); len(resolved) > 0 && !s.Store.HasUnreadableData() {
+		s.creator.isImporting = true
+		s.creator.runPass()
+		s.creator.isImporting = false
+	}
+	s.Runtime.Go(s.creator.run)
 }
 
-// requestComparisons starts the comparisons that a checkpoint of the latest marker needs.
-func (c *creator) requestComparisons(standing *membership.Standing) {
-	if standing.GetSnapshot().Floor == 0 {
-		return
-	}
-	var due record.RangeSet
-	for cell := range standing.Ring.SplitCells(standing.Responsibility) {
-		if standing.NeedsComparison(cell.Range) {
-			due = record.AppendRange(due, cell.Range)
+func (c *creator) run() {
+	timeout := c.Network.DepartureTimeout()
+	retries := sched.Backoff{First: timeout / 8, Max: timeout}
+	for delay := timeout; ; {
+		if c.Membership.GetCoverageSignal().Wait(delay) {
+			sched.Sleep(c.Runtime, min(timeout/8, maxGatherDelay))
 		}
-	}
-	if len(due) > 0 {
-		c.replicator.CompareCompleteCells(due)
+		if delay = retries.NextDelay(); c.runPass() {
+			delay = timeout
+			retries.Reset()
+		}
 	}
 }
 
-func (c *creator) runPass() {
+// runPass saves the due checkpoints, and requests the comparisons that further ones need. It reports whether none is left to save.
+func (c *creator) runPass() (isFinished bool) {
 	standing := c.Membership.GetStanding()
-	if epoch := standing.Ledger.GetDistrustEpoch(); epoch != c.distrustEpoch {
-		c.verified, c.distrustEpoch = nil, epoch
-	}
-	c.verified = c.verified.Intersect(standing.Responsibility)
-	due := c.listDueCoverage(standing)
-	if len(due) == 0 {
-		return
+	if !standing.HasDepartures() {
+		return true
 	}
 	defer c.lockLog()()
+	due, unresolved := c.listDueCoverage(standing, standing.Retained)
+	if len(unresolved) > 0 {
+		c.replicator.CompareCompleteCells(unresolved)
+	}
+	return c.saveCheckpoints(due, standing.Retained)
+}
+
+// saveCheckpoints reports whether it has saved all of due. The caller holds mutex.
+func (c *creator) saveCheckpoints(due cellreport.CoverageList, retained record.RangeSet) (isFinished bool) {
+	if len(due) == 0 || !c.mayCreate(c.Membership.GetStanding()) {
+		return len(due) == 0
+	}
+	isFinished = true
 	err := c.Log.Append(func(yield func(checkpointlog.Checkpoint) bool) {
 		for _, coverage := range due {
-			if created, isCreated := c.createCheckpoint(coverage); isCreated && !yield(created) {
+			created, isCreated := c.createCheckpoint(coverage)
+			if isFinished = isFinished && isCreated; isCreated && !yield(created) {
 				return
 			}
 		}
-	}, standing.Retained)
+	}, retained)
 	if err != nil {
 		c.Logger.Warn("cannot save range checkpoints", "cell_count", len(due), "error", err)
 	}
+	return isFinished && err == nil
 }
 
-// listDueCoverage returns the statement to save for each cell without a valid checkpoint of every nearby eviction that it has resolved.
-func (c *creator) listDueCoverage(standing *membership.Standing) (due cellreport.CoverageList) {
-	for _, keys := range listRingRanges(standing.View) {
-		nearby := standing.ListEvictedTenures(keys, 0)
+// listDueCoverage returns the statement to save for each resolved cell in keys without a valid checkpoint of every nearby eviction that
+// it may cover. unresolved has the complete cells that lack one, and need another comparison first. The caller holds mutex.
+func (c *creator) listDueCoverage(standing *membership.Standing, keys record.RangeSet) (due cellreport.CoverageList, unresolved record.RangeSet) {
+	if epoch := standing.Ledger.GetDistrustEpoch(); epoch != c.distrustEpoch {
+		c.verified, c.distrustEpoch = nil, epoch
+	}
+	c.verified = c.verified.Intersect(standing.Retained)
+	resolved := standing.Ledger.ListResolvedKeys()
+	outdated := standing.Ledger.ListKeys(voting.StateComplete).Subtract(resolved)
+	for _, bounds := range splitAtRings(keys, standing.Ring.GetRingCount()) {
+		nearby := standing.ListEvictedTenures(bounds, 0)
 		if len(nearby) == 0 && standing.GetSnapshot().Floor == 0 {
 			continue
 		}
+		for _, part := range outdated.Intersect(record.RangeSet{bounds}) {
+			if !c.hasCheckpoint(part, slices.Concat(nearby, standing.ListMarkers())) {
+				unresolved = record.AppendRange(unresolved, part)
+			}
+		}
 		var evicted []voting.Tenure
-		for cell := range standing.Ring.SplitCells(record.RangeSet{keys}) {
-			if !standing.MayVoteAbsent(c.Runtime.Now(), cell.Range) || c.hasCheckpoint(cell.Range, selectCoverable(standing, cell.Range, nearby)) {
+		for cell := range standing.Ring.SplitCells(resolved.Intersect(record.RangeSet{bounds})) {
+			if c.hasCheckpoint(cell.Range, selectCoverable(standing, cell.Range, nearby)) {
 				continue
 			}
 			if evicted == nil {
-				evicted = standing.ListEvictedTenures(keys, coverageMargin)
+				evicted = standing.ListEvictedTenures(bounds, coverageMargin)
 			}
 			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: evicted})
 		}
 	}
-	return due
+	return due, unresolved
+}
+
+// mayCreate is false on a stale side, whose comparisons miss the records of the other side.
+func (c *creator) mayCreate(standing *membership.Standing) bool {
+	return c.isImporting || standing.HasSupport(c.Runtime.Now())
 }
 
 // selectCoverable returns those of evicted, and the markers of the membership snapshot, that a checkpoint of cell may cover.
@@ -122,7 +147,7 @@ func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool
 	}
 	coverage := c.Log.ListCoverage(cell)
 	if !c.verified.Covers(cell) || !c.Log.HasLists(cell) {
-		coverage = c.VerifyCoverage(cell)
+		coverage = c.listValidCoverage(cell)
 		if len(coverage) == len(c.Log.ListCoverage(cell)) {
 			c.verified = c.verified.Add(cell)
 		}
@@ -143,11 +168,11 @@ func (c *creator) createCheckpoint(candidate cellreport.Coverage) (created check
 
 // listKeys returns the keys of cell, and whether those include every record that the node had to have in before.
 func (c *creator) listKeys(before *membership.Standing, cell record.Range) (keys []record.Key, isWhole bool) {
-	if !before.MayVoteAbsent(c.Runtime.Now(), cell) || c.replicator.HasUnfetchableKey(cell) {
+	if !c.mayCreate(before) || c.replicator.HasUnfetchableKey(cell) {
 		return nil, false
 	}
 	keys, hasDamaged := c.scanKeys(cell)
-	// A record leaves the index only after a loss or an exit from its group, and each raises the epoch.
+	// A record leaves the index only after a loss, or once it is not retained, and each raises the epoch.
 	isUnchanged := c.Membership.GetStanding().Ledger.GetEpoch() == before.Ledger.GetEpoch()
 	return keys, isUnchanged && !hasDamaged
 }

@@ -20,6 +20,8 @@ type fakeNode struct {
 
 func (n *fakeNode) GetStanding() *membership.Standing    { return new(n.standing) }
 func (n *fakeNode) HasEstablishedTable() bool            { return true }
+func (n *fakeNode) HasUnreadableData() bool              { return false }
+func (n *fakeNode) GetCoverageSignal() sched.Signal      { return nil }
 func (n *fakeNode) HasUnfetchableKey(record.Range) bool  { return n.hasUnfetchableKey }
 func (n *fakeNode) CompareCompleteCells(record.RangeSet) {}
 

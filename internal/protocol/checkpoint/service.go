@@ -1,8 +1,8 @@
-// Package checkpoint keeps a range checkpoint for each complete cell that is near an eviction or needs a marker, and checks checkpoints against the store.
+// Package checkpoint keeps a range checkpoint for each resolved cell that is near an eviction or needs a marker, and checks checkpoints against the store.
 // Creating one needs no message. Package voting has the rules, and journal/decisions/range-checkpoints.md the reasons.
 //
 // Invariants:
-//   - A key list is read while the node is complete in its cell, and lacks no record that it knows of there.
+//   - A key list is read while its cell is resolved, and lacks no record that it knows of there.
 //   - VerifyCoverage returns a statement only if the store has every key of its list, undamaged.
 package checkpoint
 
@@ -25,12 +25,14 @@ const scanPageSize = 512
 // recordIndex is the subset of the store that package checkpoint calls.
 type recordIndex interface {
 	AppendEntries(entries []record.Entry, keys record.Range, limit int) []record.Entry
+	HasUnreadableData() bool
 }
 
 // memberTable is the subset of membership.Service that package checkpoint calls.
 type memberTable interface {
 	GetStanding() *membership.Standing
 	HasEstablishedTable() bool
+	GetCoverageSignal() sched.Signal
 }
 
 // Config holds a Service's dependencies.
@@ -47,7 +49,9 @@ type Config struct {
 // Service has one node's checkpoints.
 type Service struct {
 	Config
-	mutex    sched.Mutex // protects isLoaded and the file of Log
+	// creator is set by Start.
+	creator  *creator
+	mutex    sched.Mutex // protects isLoaded, creator and the file of Log
 	isLoaded bool
 }
 
@@ -97,9 +101,18 @@ func (s *Service) listIntactKeys(bounds record.Range) []record.Key {
 	return intact
 }
 
-// VerifyCoverage returns the statements of the checkpoints within keys whose listed records the store has now. It reads the disk.
-func (s *Service) VerifyCoverage(keys record.Range) (verified cellreport.CoverageList) {
+// VerifyCoverage returns the statements of the checkpoints within keys whose listed records the store has now.
+// It first saves those that are due there, and reads the disk.
+func (s *Service) VerifyCoverage(keys record.Range) cellreport.CoverageList {
 	defer s.lockLog()()
+	standing := s.Membership.GetStanding()
+	due, _ := s.creator.listDueCoverage(standing, record.RangeSet{keys})
+	s.creator.saveCheckpoints(due, standing.Retained)
+	return s.listValidCoverage(keys)
+}
+
+// listValidCoverage requires mutex.
+func (s *Service) listValidCoverage(keys record.Range) (verified cellreport.CoverageList) {
 	for _, saved := range s.Log.ReadCheckpoints(keys, s.listIntactKeys) {
 		if voting.HasListedKeys(s.listIntactKeys(saved.Coverage.Keys), saved.Keys) {
 			verified = append(verified, saved.Coverage)
@@ -114,11 +127,10 @@ func (s *Service) ListCoveredKeys(tenure voting.Tenure) record.RangeSet {
 	return s.Log.ListCoverage(record.FullRange).ListKeys(tenure)
 }
 
-// listRingRanges divides the node's range at the bounds of the rings.
-func listRingRanges(view *membership.View) (ranges []record.Range) {
-	ringCount := view.Ring.GetRingCount()
+// splitAtRings divides keys at the bounds of ringCount rings.
+func splitAtRings(keys record.RangeSet, ringCount int) (ranges []record.Range) {
 	for ringIndex := range ringCount {
-		ranges = append(ranges, view.Responsibility.Intersect(record.RangeSet{placement.GetRingRange(ringIndex, ringCount)})...)
+		ranges = append(ranges, keys.Intersect(record.RangeSet{placement.GetRingRange(ringIndex, ringCount)})...)
 	}
 	return ranges
 }

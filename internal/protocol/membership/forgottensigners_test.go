@@ -44,8 +44,8 @@ func TestReturnersAssumeEvictionsWithForgottenSigners(t *testing.T) {
 		if state := n.getState(forgottenMemberCount-1, index); state == identity.StateDeparted {
 			t.Errorf("member %d is %s, expected it to be present", index, state)
 		}
-		if complete := standing.Ledger.ListKeys(voting.StateComplete); len(complete) > 0 || standing.Ledger.HasHistory() {
-			t.Errorf("member %d is complete in %d ranges and HasHistory = %t, expected none and false", index, len(complete), standing.Ledger.HasHistory())
+		if complete := standing.Ledger.ListKeys(voting.StateComplete); len(complete) > 0 || hasHistory(standing) {
+			t.Errorf("member %d is complete in %d ranges and hasHistory = %t, expected none and false", index, len(complete), hasHistory(standing))
 		}
 	}
 }

@@ -64,8 +64,8 @@ func TestSnapshotEndsTheLeaseAndTheHistoryAtOnce(t *testing.T) {
 	if err := service.ApplySnapshot(n.signSnapshot(1, identity.SnapshotBody{}, isAnyIndex)); err != nil {
 		t.Fatal(err)
 	}
-	if standing := service.GetStanding(); n.hasLease(0) || standing.Ledger.HasHistory() || len(standing.Unanswered) != 7 {
-		t.Errorf("lease = %t, HasHistory = %t and %d unanswered members, expected false, false and 7", n.hasLease(0), standing.Ledger.HasHistory(), len(standing.Unanswered))
+	if standing := service.GetStanding(); n.hasLease(0) || hasHistory(standing) || len(standing.Unanswered) != 7 {
+		t.Errorf("lease = %t, HasHistory = %t and %d unanswered members, expected false, false and 7", n.hasLease(0), hasHistory(standing), len(standing.Unanswered))
 	}
 	n.restartAfterPowerLoss(0)
 	n.expectGeneration("after a power loss", 0, 1, 1)

@@ -255,6 +255,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		}
 		if slices.Contains(panel, message.Peer) {
 			s.addPanelReply(round, message.Peer.Position(), reply, false)
+			s.startFirstTombstonePull(tombstoneSources)
 		}
 	}
 	s.startTombstonePull(tombstoneSources)

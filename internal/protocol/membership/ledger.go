@@ -42,7 +42,7 @@ func (s *Service) restoreLedger(saved savedState, view *View, hasRecord bool) vo
 	}
 	// The remaining fields are those of format versions 1 and 2.
 	ledger := saved.Ledger
-	ledger.PreviouslyComplete = ledger.PreviouslyComplete.Add(saved.Established...)
+	ledger.History = ledger.History.Add(saved.Established...)
 	addHolder := func(position placement.Position, keys record.RangeSet) {
 		if known := s.table.entries[position]; known != nil {
 			if keys == nil {
@@ -121,9 +121,6 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 			departure.keys = departure.keys.Intersect(standing.Responsibility)
 		}
 		s.addFormerHolder(ledger, getTenure(member), departure.keys)
-		if len(member.Evictions) > 0 || member.IsPendingRevocation() {
-			ledger.NoteEviction(getTenure(member))
-		}
 		if ring := departure.unseenRing; ring != nil {
 			ledger.SetResponsibility(standing.Responsibility.Intersect(ring.FindResponsibility(s.position)), nil, 0)
 		}
@@ -131,7 +128,7 @@ func (s *Service) applyViewToLedger(standing *Standing, change *viewChange) {
 	for _, entry := range change.entries {
 		ledger.AddEntrant(entry.Position, entry.Keys)
 	}
-	ledger.RestrictCopies(next.Retained)
+	ledger.SetRetained(next.listTrackedKeys())
 	s.applyPlannedDeferrals(ledger, next)
 	var delay time.Duration
 	if len(evictedKeys) > 0 && next.Self == standing.Self {
@@ -162,8 +159,8 @@ func (s *Service) expireLedger() {
 	}
 }
 
-// FindPresence returns what the table says about tenure, a former holder of keys. If isDiskReadable, the ledger may resolve it.
-func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskReadable bool) voting.Presence {
+// FindPresence returns what the table says about tenure, a former holder of keys.
+func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range) voting.Presence {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	switch known := s.table.entries[tenure.Position]; {
@@ -177,8 +174,6 @@ func (s *Service) FindPresence(tenure voting.Tenure, keys record.Range, isDiskRe
 	case known.member.Incarnation < tenure.Incarnation:
 	case known.member.State == identity.StateDeparted: // It has finished a leave.
 		return voting.PresenceGone
-	case isDiskReadable && !slices.Contains(s.departures, known.member) && s.GetStanding().Ledger.HasResolved(keys, tenure.Position):
-		return voting.PresenceResolved
 	}
 	return voting.PresenceEvicted
 }
@@ -197,10 +192,8 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.N
 	defer s.comparisonMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.noteComparison(finished)
 	ledger := s.GetStanding().Ledger
 	isChanged := ledger.ApplyComparison(finished)
-	ledger.RestrictCopies(s.GetStanding().Retained)
 	for _, named := range adopted {
 		if !ledger.HasFormerHolder(named) {
 			s.addFormerHolder(&ledger, named.Tenure, record.RangeSet{named.Keys})
@@ -209,6 +202,7 @@ func (s *Service) ApplyComparison(finished voting.Comparison, adopted []voting.N
 	}
 	if isChanged {
 		s.changeLedger(func(current *voting.Ledger) { *current = ledger })
+		s.coverageSignal.Notify()
 	}
 }
 
@@ -234,3 +228,6 @@ func (s *Service) changeLedger(change func(*voting.Ledger)) {
 	s.state.noteChange()
 	s.state.requestSave()
 }
+
+// GetCoverageSignal returns the signal that is notified when a new checkpoint may be due. Only one task may wait for it.
+func (s *Service) GetCoverageSignal() sched.Signal { return s.coverageSignal }

@@ -28,7 +28,7 @@ func TestFormatVersion2KeepsItsPossibleHolders(t *testing.T) {
 		{Tenure: voting.Tenure{Position: absent}, Keys: keys}, {Tenure: voting.Tenure{Position: unsettled}, Keys: record.Span(record.Key(unsettled))},
 	}
 	if err != nil || len(actual) != len(expected) || !ledger.HasFormerHolder(expected[0]) || !ledger.HasFormerHolder(expected[1]) ||
-		!ledger.HasResolved(keys, n.certificates[3].Position) {
+		len(ledger.SelectCoverable(keys, []voting.Tenure{{Position: n.certificates[3].Position}})) == 0 {
 		t.Errorf("the former holders are %v with error %v, expected %v and every other member to be resolved", actual, err, expected)
 	}
 }

@@ -179,12 +179,16 @@ func (s *Service) updateTable(members []*identity.Member, from origin) tableVers
 		if !s.storeMember(member) {
 			continue
 		}
-		// Each completion of a node without a history follows this departure, and so accounts for it.
-		isAccountedFor := from == originHistory && (previous == nil || !previous.IsPresent()) && !s.GetStanding().Ledger.HasHistory()
-		if isAccountedFor {
+		// No verdict relies on an old eviction as a former holder, because a pull can be late by any time.
+		isUnseen := from == originHistory && len(member.Evictions) > 0 && (previous == nil || !previous.IsPresent())
+		isNear := s.GetStanding().isInNeighborhood(member)
+		if isUnseen {
 			s.departures = s.departures[:departureCount]
 		}
-		isChanged, isUrgent = true, isUrgent || !isAccountedFor && s.GetStanding().isInNeighborhood(member)
+		if isUnseen && isNear {
+			s.unseenVersion = s.tableVersion + 1
+		}
+		isChanged, isUrgent = true, isUrgent || isNear && (from != originHistory || previous != nil && previous.IsPresent())
 		if s.findOtherPosition() == member {
 			s.logger.Error(describeSharedKey(member.Position()))
 			s.dropLease()

@@ -109,19 +109,23 @@ func (s *Service) publishViewWith(stale record.RangeSet) {
 // applyViewChange publishes change.next in place of change.previous. The caller holds mutex.
 func (s *Service) applyViewChange(change *viewChange, stale record.RangeSet) {
 	view := change.next
+	hasUnseenDeparture := s.unseenVersion > s.viewVersion || view.GetSnapshot().Marker != s.GetStanding().GetSnapshot().Marker
 	s.viewVersion, s.departures = change.version, s.departures[len(change.departures):]
 	s.updateStanding(func(standing *Standing) {
 		s.markUnconfirmed(standing, view)
 		s.applyViewToLedger(standing, change)
 		standing.Ledger.InterruptKeys(stale)
-		if view.GetSnapshot().Marker != standing.GetSnapshot().Marker {
-			standing.noteSnapshot(standing.GetSnapshot(), view.GetSnapshot())
+		if hasUnseenDeparture {
+			standing.Ledger.NoteUnseenDepartures()
 		}
 		standing.View, standing.Unconfirmed = view, standing.Unconfirmed.Intersect(view.Responsibility)
 		if !view.Self.IsPresent() {
 			standing.LeaseExpiry = 0
 		}
 	})
+	if hasUnseenDeparture || len(change.nearbyDepartures) > 0 {
+		s.coverageSignal.Notify()
+	}
 }
 
 // flushView publishes the deferred changes, if any. The caller holds mutex.

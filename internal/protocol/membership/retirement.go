@@ -105,38 +105,20 @@ func (v *View) addMarker(evicted []voting.Tenure) []voting.Tenure {
 	return slices.Insert(evicted, index, marker)
 }
 
-// comparedKeys has the keys with a complete comparison that began after the node had its snapshot, and the previous one.
-// After a start, every comparison did.
-type comparedKeys struct {
-	// epoch is the lowest of a comparison that counts for sinceLatest.
-	epoch                      voting.Epoch
-	sinceLatest, sincePrevious record.RangeSet
-}
+// HasDepartures reports whether a checkpoint can have anything to cover.
+func (v *View) HasDepartures() bool { return len(v.evicted) > 0 || v.GetSnapshot().Floor != 0 }
 
-// noteSnapshot must be published together with the first view in which next has replaced previous.
-func (s *Standing) noteSnapshot(previous, next *retirement.Snapshot) {
-	compared := comparedKeys{epoch: s.Ledger.BeginEpoch()}
-	if next.Previous.Marker == previous.Marker {
-		compared.sincePrevious = s.compared.sinceLatest
+// ListMarkers returns the markers of the membership snapshot.
+func (v *View) ListMarkers() (markers []voting.Tenure) {
+	for _, listing := range []*retirement.Listing{&v.GetSnapshot().Previous, &v.GetSnapshot().Listing} {
+		if listing.Floor != 0 {
+			markers = append(markers, listing.Marker)
+		}
 	}
-	s.compared = compared
+	return markers
 }
 
-// noteComparison adds finished to the compared keys, if it counts. The caller holds mutex.
-func (s *Service) noteComparison(finished voting.Comparison) {
-	standing := *s.GetStanding()
-	if finished.Outcome == voting.OutcomeComplete && finished.Epoch >= standing.compared.epoch && standing.NeedsComparison(finished.Keys) {
-		standing.compared.sinceLatest = standing.compared.sinceLatest.Add(finished.Keys)
-		s.standing.Store(&standing)
-	}
-}
-
-// NeedsComparison reports whether a checkpoint of keys can cover the latest marker only after a complete comparison.
-func (s *Standing) NeedsComparison(keys record.Range) bool {
-	return s.GetSnapshot().Floor != 0 && !s.compared.sinceLatest.Covers(keys)
-}
-
-// ListCoverableMarkers returns the markers that a checkpoint of cell may cover, if the node is complete there:
+// ListCoverableMarkers returns the markers that a checkpoint of cell may cover:
 // that of the retired tenures, and that of the tenures which the next snapshot retires.
 func (s *Standing) ListCoverableMarkers(cell record.Range) (markers []voting.Tenure) {
 	snapshot := s.GetSnapshot()
@@ -154,8 +136,8 @@ func (s *Standing) ListCoverableMarkers(cell record.Range) (markers []voting.Ten
 			holders = append(holders, holder.Tenure)
 		}
 	}
-	isCompared := s.compared.sinceLatest.Covers(cell)
-	if snapshot.Previous.MayCover(isCompared || s.compared.sincePrevious.Covers(cell), holders) {
+	isCompared := s.Ledger.IsResolved(cell)
+	if snapshot.Previous.MayCover(isCompared, holders) {
 		markers = append(markers, snapshot.Previous.Marker)
 	}
 	if snapshot.MayCover(isCompared, holders) {

@@ -265,7 +265,7 @@ func TestMarkerNeedsAComparisonAfterTheSnapshot(t *testing.T) {
 		before := service.GetStanding()
 		n.publishSnapshot(0, 0)
 		completeRange(service, before)
-		expectMarkers("after a comparison that began before the snapshot", snapshotCount)
+		expectMarkers("after a comparison that began before the snapshot", 0)
 		completeRange(service, service.GetStanding())
 		expectMarkers("after a later one", snapshotCount+1)
 	}
@@ -280,15 +280,15 @@ func TestAcceptedLossAppliesToItsKeysAndMarker(t *testing.T) {
 	n.statements[1].add(accepted.Sign(n.authority, n.statements[1].set, 1))
 	n.scheduler.RunFor(time.Second)
 	for _, tenure := range []voting.Tenure{retired, marker} {
-		if service.FindPresence(tenure, lost, false) != voting.PresenceGone || service.FindPresence(tenure, other, false) != voting.PresenceEvicted {
+		if service.FindPresence(tenure, lost) != voting.PresenceGone || service.FindPresence(tenure, other) != voting.PresenceEvicted {
 			t.Errorf("%v is not gone in exactly the accepted keys", tenure)
 		}
 	}
-	if unknown := (voting.Tenure{Position: placement.Position{9}, Incarnation: identity.EraLength}); service.FindPresence(unknown, lost, false) != voting.PresenceEvicted {
+	if unknown := (voting.Tenure{Position: placement.Position{9}, Incarnation: identity.EraLength}); service.FindPresence(unknown, lost) != voting.PresenceEvicted {
 		t.Error("the accepted loss applies to a tenure that is not retired")
 	}
 	n.publishSnapshot(1, 1)
-	if service.FindPresence(service.ResolveTenure(retired), lost, false) != voting.PresenceEvicted {
+	if service.FindPresence(service.ResolveTenure(retired), lost) != voting.PresenceEvicted {
 		t.Error("the accepted loss applies to the marker of a later snapshot")
 	}
 }

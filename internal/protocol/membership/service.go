@@ -78,6 +78,7 @@ type Service struct {
 	allowances      *HandOverAllowances
 	sealer          *Sealer
 	viewSignal      sched.Signal
+	coverageSignal  sched.Signal
 
 	standing atomic.Pointer[Standing] // stored under mutex
 	// conflictingKey, if not nil, is another member with this node's position.
@@ -110,6 +111,8 @@ type Service struct {
 	subscribers           []sched.Signal
 	// The view has the changes up to viewVersion.
 	tableVersion, viewVersion tableVersion
+	// unseenVersion has stored the latest nearby eviction that is no former holder.
+	unseenVersion tableVersion
 	// departures has the members that were evicted or revoked, or began to leave, since the last view.
 	departures []*identity.Member
 	// plannedDeferrals has the arguments of DeferOnEntry, for keys that the node has not gained yet.
@@ -129,7 +132,7 @@ func New(config Config) (*Service, error) {
 		notaries: cmp.Or[NotaryRelay](config.Notaries, noNotaries{}),
 		runtime:  runtime, client: config.Client, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, isDiskFailed: config.IsDiskFailed, getStoredBytes: config.GetStoredBytes, addresses: config.Addresses,
-		viewSignal: runtime.NewSignal(), table: newTable(0), leases: newLeaseState(config.Network),
+		viewSignal: runtime.NewSignal(), coverageSignal: runtime.NewSignal(), table: newTable(0), leases: newLeaseState(config.Network),
 	}
 	s.features = newFeatureGate(config)
 	s.heartbeats = &heartbeater{service: s, processID: drawID(runtime), signal: runtime.NewSignal()}
@@ -171,7 +174,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.standing.Store(&Standing{
-		View: view, Ledger: ledger, Unconfirmed: saved.Unconfirmed,
+		View: view, Ledger: ledger, Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.table.entries[s.position].member.GetState() == identity.StateActive,
 	})
 	s.publishView()

@@ -241,6 +241,10 @@ func completeRange(service *Service, standing *Standing) {
 	}
 }
 
+func hasHistory(standing *Standing) bool {
+	return len(standing.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete)+len(standing.Ledger.ListResolvedKeys()) > 0
+}
+
 func TestLapsedLeaseDiscardsReconciliation(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	service := n.services[0]

@@ -23,9 +23,11 @@ type Standing struct {
 	// IsAwaitingTestimony is true for the first rounds of heartbeats after a clean start. Comparisons wait for those,
 	// because suspect members would have to ask every nearby one.
 	IsAwaitingTestimony bool
+	// IsAwaitingTombstones is true from a start without an established table until the end of the first pull of tombstones, if any is needed.
+	// A join waits for that, so that the checkpoints of its copies cover those evictions.
+	IsAwaitingTombstones bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
-	compared  comparedKeys
 }
 
 // IsConfirmed reports whether enough members have saved the node's take-overs and its activation.

@@ -24,15 +24,9 @@ func (s *Service) getTombstoneDigest() wire.Version {
 	return s.table.tombstones.digest
 }
 
-// mayPullTombstones is false during a catch-up. The node cannot tell whether it has completed its keys since an eviction that it
-// learns of, so it must count that member as a former holder, and after a start of the whole network nobody could resolve that.
-func (s *Service) mayPullTombstones() bool {
-	return s.hasLease() && s.GetStanding().Ledger.IsHistoryCurrent()
-}
-
 // startTombstonePull pulls from a random one of peers, whose digests differ from the node's, unless a pull is running or recent. It never blocks.
 func (s *Service) startTombstonePull(peers []*identity.Member) {
-	if len(peers) == 0 || !s.mayPullTombstones() || !s.isPullingTombstones.CompareAndSwap(false, true) {
+	if len(peers) == 0 || !s.hasLease() || !s.isPullingTombstones.CompareAndSwap(false, true) {
 		return
 	}
 	pull := tombstonePull{service: s, peer: peers[sched.DrawInt(s.runtime, len(peers))], deadline: s.runtime.Now().Add(s.network.LeaseDuration())}
@@ -40,9 +34,29 @@ func (s *Service) startTombstonePull(peers []*identity.Member) {
 		if pull.comparePrefix(0, 0) {
 			pull.fetchMissing()
 		}
+		s.endTombstoneWait()
 		sched.Sleep(s.runtime, s.getExchangeInterval())
 		s.isPullingTombstones.Store(false)
 	})
+}
+
+// startFirstTombstonePull is startTombstonePull for a node that awaits tombstones and has just got its lease. Its round may last much longer.
+func (s *Service) startFirstTombstonePull(peers []*identity.Member) {
+	if !s.GetStanding().IsAwaitingTombstones || !s.hasLease() || s.isPullingTombstones.Load() {
+		return
+	}
+	if s.startTombstonePull(peers); len(peers) == 0 {
+		s.endTombstoneWait()
+	}
+}
+
+func (s *Service) endTombstoneWait() {
+	if s.GetStanding().IsAwaitingTombstones {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.flushView()
+		s.updateStanding(func(standing *Standing) { standing.IsAwaitingTombstones = false })
+	}
 }
 
 // tombstonePull fetches the tombstones of peer that the node lacks. Its methods return false if the pull must end.
@@ -85,7 +99,7 @@ func (p *tombstonePull) fetchMissing() bool {
 	}
 	p.missing = p.missing[len(page):]
 	members, ok := s.requestRecords(p.peer, page)
-	if !ok || !s.mayPullTombstones() {
+	if !ok || !s.hasLease() {
 		return false
 	}
 	p.storeTombstones(members)
@@ -137,7 +151,7 @@ func (s *Service) selectConfirmedEvictions(evicted []*identity.Member) (confirme
 	answers, replyCount := s.pollEvictions(panel, evicted)
 	for index, member := range evicted {
 		tally := tombstoneTally{panelSize: len(panel), replyCount: replyCount, agreeingCount: answers[index].AgreeingCount, objectingCount: answers[index].ObjectingCount}
-		if known := s.FindMember(member.Position()); tally.isConfirmed() && (known == nil || !known.IsPresent()) && s.mayPullTombstones() {
+		if known := s.FindMember(member.Position()); tally.isConfirmed() && (known == nil || !known.IsPresent()) && s.hasLease() {
 			confirmed = append(confirmed, member)
 		}
 	}

@@ -86,23 +86,24 @@ func TestOldEvictionNeedsThePanel(t *testing.T) {
 	}
 }
 
-func TestCatchUpPostponesThePull(t *testing.T) {
+func TestPulledEvictionNeedsAnotherComparison(t *testing.T) {
 	n := startTestNetwork(t, 8)
 	service, former := n.services[0], n.newFormerMember(0)
-	completeRange(service, service.GetStanding())
-	n.scheduler.RunFor(3 * time.Second)
-	n.restartAfterPowerLoss(0)
+	before := service.GetStanding()
+	completeRange(service, before)
 	for _, other := range n.services[1:] {
 		other.storeMembers([]*identity.Member{&former.evicted}, originHistory)
 	}
-	service = n.services[0]
-	if n.scheduler.RunFor(5 * time.Second); !n.hasLease(0) || service.FindMember(former.evicted.Position()) != nil {
-		t.Fatalf("lease = %v during the catch-up, expected a lease and no old eviction", n.hasLease(0))
+	n.scheduler.RunFor(5 * time.Second)
+	completeRange(service, before)
+	ledger := service.GetStanding().Ledger
+	holders := slices.Collect(ledger.WalkFormerHolders())
+	if service.FindMember(former.evicted.Position()) == nil || len(holders)+len(ledger.ListResolvedKeys()) > 0 {
+		t.Fatalf("the former holders are %v and the resolved keys %v, expected the tombstone and neither", holders, ledger.ListResolvedKeys())
 	}
 	completeRange(service, service.GetStanding())
-	n.scheduler.RunFor(5 * time.Second)
-	if holders := slices.Collect(service.GetStanding().Ledger.WalkFormerHolders()); len(holders) != 1 {
-		t.Errorf("the former holders are %v after the catch-up, expected the evicted member", holders)
+	if actual := service.GetStanding().Ledger.ListResolvedKeys(); !slices.Equal(actual, before.Responsibility) {
+		t.Errorf("after a later comparison the resolved keys are %v, expected %v", actual, before.Responsibility)
 	}
 }
 

@@ -89,7 +89,7 @@ func (s *comparisonService) fetchDeferredPart(part placement.Cell) bool {
 	return c != nil && c.askMembers(c.standing.GetMembers(part.Group), nil).Outcome != voting.OutcomeFailed && !c.fetcher.isStopped()
 }
 
-// newPresenceFinder returns a lookup of the former holders of keys that never gives voting.PresenceResolved.
+// newPresenceFinder returns a lookup of the former holders of keys.
 func (c *Config) newPresenceFinder(keys record.Range) func(voting.Tenure) voting.Presence {
-	return func(tenure voting.Tenure) voting.Presence { return c.Membership.FindPresence(tenure, keys, false) }
+	return func(tenure voting.Tenure) voting.Presence { return c.Membership.FindPresence(tenure, keys) }
 }

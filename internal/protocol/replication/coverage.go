@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -15,8 +16,8 @@ import (
 )
 
 // needsCheckpoints reports whether a checkpoint can change the outcome of verdict.
-func needsCheckpoints(verdict voting.Verdict) bool {
-	return verdict.Outcome == voting.OutcomeIncomplete && len(verdict.Evicted) > 0
+func (c *comparison) needsCheckpoints(verdict voting.Verdict) bool {
+	return verdict.Outcome != voting.OutcomeComplete && len(verdict.Evicted) > 0 && len(c.answers) >= quorum.Intersecting
 }
 
 // consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
@@ -24,7 +25,7 @@ func (c *comparison) consultCheckpoints() voting.Verdict {
 	c.checkpoints = voting.Checkpoints{Own: c.service.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
 	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
 	verdict := c.evaluate()
-	if !needsCheckpoints(verdict) || !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
+	if !c.needsCheckpoints(verdict) || !c.isCopy && !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
 		return verdict
 	}
 	c.askForCheckpoints(verdict.Evicted)

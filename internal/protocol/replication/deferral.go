@@ -284,7 +284,7 @@ func (s *Service) buildPoll(standing *membership.Standing, cell placement.Cell, 
 		case cell.Group.Contains(named.Tenure.Position):
 		case answer != nil:
 			poll.ReturnerBytes = max(poll.ReturnerBytes, answer.Parts[0].Bytes)
-		case isAsked || s.Membership.FindPresence(named.Tenure, cell.Range, false) == voting.PresenceEvicted:
+		case isAsked || s.Membership.FindPresence(named.Tenure, cell.Range) == voting.PresenceEvicted:
 			poll.IsHolderAway = true
 		}
 	}

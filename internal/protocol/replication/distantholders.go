@@ -55,7 +55,7 @@ func (s *Service) listSurplus(holder *identity.Member, keys record.Range) {
 // nameDistantHolders returns the reply with status to a read of key, which the store lacks. Its body has the positions of the distant members to ask.
 func (s *Service) nameDistantHolders(key record.Key, status wire.Status) transport.Message {
 	positions, isListed := s.surplusIndex.FindHolders(key, func(position placement.Position) bool {
-		return s.Membership.FindPresence(voting.Tenure{Position: position}, record.Span(key), false) == voting.PresenceGone
+		return s.Membership.FindPresence(voting.Tenure{Position: position}, record.Span(key)) == voting.PresenceGone
 	})
 	if isListed {
 		status = wire.StatusListed

@@ -91,7 +91,7 @@ func (s *Service) runJoin() {
 			}
 		}
 		timeout := sched.Forever
-		if current != nil && standing.HasLease(now) {
+		if current != nil && standing.HasLease(now) && !standing.IsAwaitingTombstones {
 			if timeout = s.getMaxRetryDelay() / 4; !s.IsTooSmall && s.isReachable(now.Sub(current.startedAt)) {
 				current.advance(standing, now)
 			}

@@ -151,7 +151,7 @@ func (c *comparison) run() voting.Outcome {
 		}
 		verdict = c.askMembers(members, nil)
 	}
-	if needsCheckpoints(verdict) && c.isGroupCurrent() {
+	if c.needsCheckpoints(verdict) && c.isGroupCurrent() {
 		verdict = c.consultCheckpoints()
 	}
 	if verdict.NeedsDistantSources && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
@@ -356,8 +356,8 @@ func (c *comparison) buildSurvey() *voting.Survey {
 	s := c.service
 	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
 	sources = slices.Grow(sources, len(c.answers))
-	hasDamagedCopy, hasUnreadableCopy := s.replacements.hasDamagedCopy(c.cell.Range), false
-	if hasDamagedCopy {
+	hasUnreadableCopy := false
+	if s.replacements.hasDamagedCopy(c.cell.Range) {
 		sources[0].Report.MarkLostRecord()
 	}
 	for _, result := range c.answers {
@@ -375,9 +375,7 @@ func (c *comparison) buildSurvey() *voting.Survey {
 	}
 	return &voting.Survey{
 		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
-		FindPresence: func(tenure voting.Tenure) voting.Presence {
-			return s.Membership.FindPresence(tenure, c.cell.Range, !c.ownReport.HasUnreadableData && !hasDamagedCopy)
-		},
+		FindPresence:    s.newPresenceFinder(c.cell.Range),
 		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.isNearbyCovered() && !hasUnreadableCopy,
 

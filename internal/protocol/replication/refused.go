@@ -25,7 +25,7 @@ func (c *comparison) mayPostpone(result sourceAnswer) bool {
 
 // needsVerdict is false if the node only looks for missed writes.
 func (c *comparison) needsVerdict() bool {
-	return c.ownReport.Disk != voting.DiskComplete || len(c.ownReport.FormerHolders) > 0 || c.standing.NeedsComparison(c.cell.Range)
+	return c.ownReport.Disk != voting.DiskComplete || len(c.ownReport.FormerHolders) > 0 || !c.standing.Ledger.IsResolved(c.cell.Range)
 }
 
 // postponeMember keeps postponed in ascending order of the members' record counts.

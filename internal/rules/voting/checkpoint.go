@@ -9,13 +9,37 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// A checkpoint is the key list of a range on a complete member, and the evictions that the member had resolved by then.
+// A checkpoint is the key list of a range on one member, and the evictions that the member had resolved by then.
 // Records are immutable, so whoever stores every listed key has the records of those members, whatever has happened since.
+// Nothing else exempts an evicted member.
 
-// SelectCoverable returns those of evicted that a checkpoint of the node's present keys in cell may cover.
-// The ledger must have been told of each of these evictions.
+// SetRetained must accompany each view. The node may prune every key outside retained, and names no former holder there.
+func (l *Ledger) SetRetained(retained record.RangeSet) {
+	previous := l.resolved.selectKeys(func(status keyStatus) bool { return status.state != StateOutside })
+	l.applyEvent(&l.resolved, previous.Subtract(retained), EventExit)
+	l.applyEvent(&l.resolved, retained.Subtract(previous), EventEnter)
+}
+
+// NoteUnseenDepartures must accompany a view with a new marker, or with a nearby eviction for which the caller adds no former holder.
+// Those members may have been in any group without the node's knowledge.
+func (l *Ledger) NoteUnseenDepartures() {
+	l.applyEvent(&l.resolved, record.RangeSet{record.FullRange}, EventInterrupt)
+}
+
+// ListResolvedKeys returns the retained keys in which the node has the records of every evicted member of its view, apart from former holders.
+// A complete comparison there, perhaps the copy of a join, has begun after the last interruption and the last unseen departure.
+func (l *Ledger) ListResolvedKeys() record.RangeSet {
+	return l.resolved.selectKeys(func(status keyStatus) bool { return status.state == StateComplete })
+}
+
+// IsResolved reports whether ListResolvedKeys has all of keys.
+func (l *Ledger) IsResolved(keys record.Range) bool {
+	return l.resolved.findLowestState(keys) == StateComplete
+}
+
+// SelectCoverable returns those of evicted, which are in the node's view, that a checkpoint of its present keys in cell may cover.
 func (l *Ledger) SelectCoverable(cell record.Range, evicted []Tenure) []Tenure {
-	if l.GetState(cell) != StateComplete || l.overflow.keys.Overlaps(cell) {
+	if !l.IsResolved(cell) || l.overflow.keys.Overlaps(cell) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(evicted), func(tenure Tenure) bool { return l.isFormerHolder(tenure.Position, cell) })

@@ -113,6 +113,36 @@ var checkpointActions = []checkpointAction{
 	}},
 }
 
+// resolutionActions are compound, and test which keys are resolved.
+var resolutionActions = []checkpointAction{
+	{"a newcomer copies, and takes over after a write", func(m *model) {
+		newcomer := m.addMember(len(m.members))
+		newcomer.table = m.table
+		m.compare(newcomer, m.members)
+		m.writeRecord(m.members)
+		m.members = slices.Insert(slices.DeleteFunc(m.members, func(member *modelMember) bool { return member == newcomer }), 0, newcomer)
+	}},
+	{"a holder comes and goes, unseen by the member that it displaces", func(m *model) {
+		displaced := m.listReachable()[quorum.GroupSize-1]
+		displaced.isSilent = true
+		m.addMember(0)
+		m.publishTable()
+		m.writeRecord(m.members)
+		m.evictNearest()
+		displaced.isSilent, displaced.table.evicted = false, append(slices.Clip(displaced.table.evicted), m.table.evicted[len(m.table.evicted)-1])
+		displaced.ledger.NoteUnseenDepartures()
+	}},
+	{"a member is displaced, prunes, and enters again", func(m *model) {
+		displaced := m.listReachable()[quorum.GroupSize-1]
+		m.addMember(0)
+		m.publishTable()
+		if m.compareGroup() == 0 {
+			displaced.records = 0
+		}
+		m.evict(m.listReachable()[0], PresenceGone)
+	}},
+}
+
 // loseEverywhere restarts every reachable member without the records of lost, and without its ledger, so that only checkpoints
 // can account for an eviction. With hasForgers, quorum.MaxMissing members of the group and all outside it claim every eviction.
 func (m *model) loseEverywhere(lost recordSet, hasForgers bool) {
@@ -123,7 +153,7 @@ func (m *model) loseEverywhere(lost recordSet, hasForgers bool) {
 }
 
 // searchHistories checks m and every continuation of up to depth actions, and returns their number.
-func (m *model) searchHistories(t *testing.T, history []string, depth int) (count int) {
+func (m *model) searchHistories(t *testing.T, actions []checkpointAction, history []string, depth int) (count int) {
 	for index := range m.recordCount {
 		for _, hasForgers := range []bool{false, true} {
 			final := m.clone()
@@ -137,14 +167,14 @@ func (m *model) searchHistories(t *testing.T, history []string, depth int) (coun
 	if depth == 0 {
 		return 1
 	}
-	for _, action := range checkpointActions {
+	for _, action := range actions {
 		next := m.clone()
 		action.apply(next)
 		next.publishTable()
 		for _, member := range next.members {
 			member.createCheckpoint()
 		}
-		count += next.searchHistories(t, append(history, action.name), depth-1)
+		count += next.searchHistories(t, actions, append(history, action.name), depth-1)
 	}
 	return count + 1
 }
@@ -160,7 +190,12 @@ func newEmptyModel() *model {
 
 func TestEveryCheckpointHistory(t *testing.T) {
 	t.Parallel()
-	t.Logf("%d histories", newEmptyModel().searchHistories(t, nil, *checkpointSearchDepth))
+	t.Logf("%d histories", newEmptyModel().searchHistories(t, checkpointActions, nil, *checkpointSearchDepth))
+}
+
+func TestEveryResolutionHistory(t *testing.T) {
+	t.Parallel()
+	t.Logf("%d histories", newEmptyModel().searchHistories(t, slices.Concat(checkpointActions, resolutionActions), nil, *checkpointSearchDepth-1))
 }
 
 func TestRandomHistoriesWithCheckpoints(t *testing.T) {

@@ -3,6 +3,7 @@ package voting
 import (
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -22,8 +23,8 @@ func TestNearbyEvictions(t *testing.T) {
 		{"no eviction", Report{}, NearbyEvictions{}, PresenceEvicted, OutcomeComplete},
 		{"empty disks", Report{Nearby: later}, later, PresenceEvicted, OutcomeIncomplete},
 		{"revocation", Report{}, later, PresenceGone, OutcomeComplete},
-		{"restart after a comparison", Report{HasHistory: true, Nearby: later}, later, PresenceEvicted, OutcomeComplete},
-		{"complete source", Report{Disk: DiskComplete}, later, PresenceEvicted, OutcomeComplete},
+		{"restart without a checkpoint", Report{HasHistory: true, Nearby: later}, later, PresenceEvicted, OutcomeIncomplete},
+		{"complete source without a checkpoint", Report{Disk: DiskComplete}, later, PresenceEvicted, OutcomeIncomplete},
 		{"snapshot from before the join", Report{HasHistory: true}, later, PresenceEvicted, OutcomeIncomplete},
 		{"snapshot from before the return", Report{HasHistory: true, Nearby: earlier}, later, PresenceEvicted, OutcomeIncomplete},
 		{"return during the comparison", Report{}, later, PresenceMember, OutcomeIncomplete},
@@ -43,47 +44,20 @@ func TestNearbyEvictions(t *testing.T) {
 	}
 }
 
-func TestTwoSourcesWithAHistoryAccountForNoEviction(t *testing.T) {
-	nearby := NearbyEvictions{Evicted: []Tenure{{Position: placement.Position{8}}}}
-	for historyCount, expected := range map[int]Outcome{quorum.MaxMissing: OutcomeIncomplete, quorum.Intersecting: OutcomeComplete} {
-		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return PresenceEvicted }}
-		for index := range quorum.GroupSize {
-			position := placement.Position{byte(index)}
-			survey.Group, survey.Sources = append(survey.Group, position), append(survey.Sources, Source{position, Report{HasHistory: index < historyCount, Nearby: nearby}})
-		}
-		if actual := survey.Evaluate().Outcome; actual != expected {
-			t.Errorf("with historyCount = %d, the outcome is %d, expected %d", historyCount, actual, expected)
-		}
-	}
-}
-
-// Every member of the group has a history, and only the first knows of the eviction.
-func TestSourceWithALostRecordAccountsForNoEviction(t *testing.T) {
-	for hasLostRecord, expected := range map[bool]Outcome{false: OutcomeComplete, true: OutcomeIncomplete} {
+func TestOnlyACheckpointAccountsForAnEviction(t *testing.T) {
+	for _, evicted := range []Tenure{{Position: placement.Position{8}}, cellreport.NewMarker([32]byte{9})} {
 		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return PresenceEvicted }}
 		for index := range byte(quorum.GroupSize) {
-			survey.Group, survey.Sources = append(survey.Group, placement.Position{index}), append(survey.Sources, Source{placement.Position{index}, Report{HasHistory: true}})
+			source := Source{placement.Position{index}, Report{HasHistory: true, Nearby: NearbyEvictions{Evicted: []Tenure{evicted}}}}
+			survey.Group, survey.Sources = append(survey.Group, source.Position), append(survey.Sources, source)
 		}
-		survey.Sources[0].Report.Nearby.Evicted = []Tenure{{Position: placement.Position{8}}}
-		if hasLostRecord {
-			survey.Sources[0].Report.MarkLostRecord()
+		if actual := survey.Evaluate().Outcome; actual != OutcomeIncomplete {
+			t.Errorf("with 7 histories of %v, the outcome is %d, expected %d", evicted, actual, OutcomeIncomplete)
 		}
-		if actual := survey.Evaluate().Outcome; actual != expected {
-			t.Errorf("with hasLostRecord = %v, the outcome is %d, expected %d", hasLostRecord, actual, expected)
-		}
-	}
-}
-
-// Only the first member knows of the eviction, and the others have a history.
-func TestSourceWithoutAHistoryAccountsForNoEviction(t *testing.T) {
-	for hasHistory, expected := range map[bool]Outcome{true: OutcomeComplete, false: OutcomeIncomplete} {
-		survey := Survey{Keys: record.FullRange, IsNearbyCovered: true, FindPresence: func(Tenure) Presence { return PresenceEvicted }}
-		for index := range byte(quorum.GroupSize) {
-			survey.Group, survey.Sources = append(survey.Group, placement.Position{index}), append(survey.Sources, Source{placement.Position{index}, Report{HasHistory: hasHistory || index > 0}})
-		}
-		survey.Sources[0].Report.Nearby.Evicted = []Tenure{{Position: placement.Position{8}}}
-		if actual := survey.Evaluate().Outcome; actual != expected {
-			t.Errorf("with hasHistory = %v, the outcome is %d, expected %d", hasHistory, actual, expected)
+		survey.Checkpoints.Own = cellreport.CoverageList{{Keys: record.FullRange, Evicted: []Tenure{evicted}}}
+		survey.Checkpoints.ResolveTenure = func(tenure Tenure) Tenure { return tenure }
+		if actual := survey.Evaluate().Outcome; actual != OutcomeComplete {
+			t.Errorf("with a checkpoint of %v, the outcome is %d, expected %d", evicted, actual, OutcomeComplete)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package voting
 import (
 	"slices"
 
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
@@ -24,16 +23,12 @@ type Ledger struct {
 	// incompleteExits is the keys whose groups the node has left without having completed them since its entry.
 	// It may lack the records of its predecessors there, and its successors find those only through its formerHolders.
 	incompleteExits record.RangeSet
-	// previouslyComplete is the keys for which the disk has every record of the known evicted members,
-	// apart from formerHolders and laterEvictions. A snapshot of the disk keeps that true.
+	// previouslyComplete is the keys that the node has completed since its entry into their groups, and has lost no record of since.
 	previouslyComplete record.RangeSet
-	// historyHint is the keys that Export omitted from previouslyComplete in an earlier run. It only divides comparisons: no vote or report depends on it.
-	historyHint record.RangeSet
-	// storeGeneration is the highest Comparison.StoreGeneration. An older store may lack records for which previouslyComplete vouches.
+	// storeGeneration is the highest Comparison.StoreGeneration. An older store has lost records.
 	storeGeneration uint64
-	// laterEvictions has the evictions that the node has learned of while a previously complete key was not complete.
-	laterEvictions []placement.Position
-	copies         copyHistory
+	// resolved has the state that each retained key would have if the node were in its group. SelectCoverable depends on it.
+	resolved spanList
 
 	// unverified is the keys without a complete comparison since the disk may last have lost records, which was at distrustEpoch,
 	// or since ExpireOutside has dropped former holders that the node had not resolved.
@@ -45,7 +40,9 @@ type Ledger struct {
 }
 
 // NewLedger returns the ledger of a node that has never voted, and is in no group.
-func NewLedger() Ledger { return Ledger{spans: newSpanList(), isCatchingUp: true} }
+func NewLedger() Ledger {
+	return Ledger{spans: newSpanList(), resolved: newSpanList(), isCatchingUp: true}
+}
 
 // GetEpoch returns the Comparison.Epoch of a comparison that begins now.
 func (l *Ledger) GetEpoch() Epoch { return l.epoch }
@@ -60,7 +57,7 @@ func (l *Ledger) ListKeys(states ...State) record.RangeSet {
 
 // ListInterruptedCompleteKeys returns the keys in StateCatchingUp that the node has completed earlier, and so need not copy as a whole.
 func (l *Ledger) ListInterruptedCompleteKeys() record.RangeSet {
-	return l.ListKeys(StateCatchingUp).Intersect(l.previouslyComplete.Add(l.historyHint...))
+	return l.ListKeys(StateCatchingUp).Intersect(l.previouslyComplete)
 }
 
 // IsComplete reports whether the node may vote absent in all of its groups.
@@ -71,10 +68,10 @@ func (l *Ledger) IsComplete() bool {
 // IsCatchingUp reports whether the node has yet to finish its catch-up after a start or a lapse of its lease.
 func (l *Ledger) IsCatchingUp() bool { return l.isCatchingUp }
 
-func (l *Ledger) applyEvent(keys record.RangeSet, event Event) {
+func (l *Ledger) applyEvent(spans *spanList, keys record.RangeSet, event Event) {
 	if len(keys) > 0 {
 		l.epoch++
-		l.spans = l.spans.update(keys, func(status keyStatus) keyStatus { return status.apply(event, l.epoch) })
+		*spans = spans.update(keys, func(status keyStatus) keyStatus { return status.apply(event, l.epoch) })
 	}
 }
 
@@ -82,26 +79,28 @@ func (l *Ledger) applyEvent(keys record.RangeSet, event Event) {
 func (l *Ledger) SetResponsibility(responsibility, deferrable record.RangeSet, repairAt sched.Instant) {
 	previous := l.spans.selectKeys(func(status keyStatus) bool { return status.state != StateOutside })
 	gained := responsibility.Subtract(previous)
-	l.applyEvent(previous.Subtract(responsibility), EventExit)
+	l.applyEvent(&l.spans, previous.Subtract(responsibility), EventExit)
 	l.dropEntrants(previous.Subtract(responsibility), l.epoch)
 	l.incompleteExits = l.incompleteExits.Add(previous.Subtract(l.previouslyComplete)...).Subtract(responsibility)
 	l.previouslyComplete = l.previouslyComplete.Intersect(responsibility)
-	l.historyHint = l.historyHint.Intersect(responsibility)
-	l.applyEvent(gained, EventEnter)
+	l.applyEvent(&l.spans, gained, EventEnter)
 	l.deferKeys(gained.Intersect(deferrable), repairAt)
 	if l.isCatchingUp {
-		l.applyEvent(gained, EventInterrupt)
+		l.applyEvent(&l.spans, gained, EventInterrupt)
 	}
 }
 
 // RestartCatchUp is for a node whose lease has lapsed.
 func (l *Ledger) RestartCatchUp() {
 	l.isCatchingUp = true
-	l.applyEvent(record.RangeSet{record.FullRange}, EventInterrupt)
+	l.InterruptKeys(record.RangeSet{record.FullRange})
 }
 
 // InterruptKeys is for keys in which the node has missed writes.
-func (l *Ledger) InterruptKeys(keys record.RangeSet) { l.applyEvent(keys, EventInterrupt) }
+func (l *Ledger) InterruptKeys(keys record.RangeSet) {
+	l.applyEvent(&l.spans, keys, EventInterrupt)
+	l.applyEvent(&l.resolved, keys, EventInterrupt)
+}
 
 // FinishCatchUp ends the catch-up of a node with a lease, unless a key is in StateCatchingUp.
 func (l *Ledger) FinishCatchUp() {
@@ -111,7 +110,7 @@ func (l *Ledger) FinishCatchUp() {
 // DistrustDisk is for a node that cannot rule out that it lacks more records in keys than those whose writes it missed as a member of the group:
 // it has restarted, perhaps from a snapshot, or it may have been evicted.
 func (l *Ledger) DistrustDisk(keys record.RangeSet) {
-	l.applyEvent(keys, EventInterrupt)
+	l.InterruptKeys(keys)
 	l.unverified, l.suspect, l.distrustEpoch = l.unverified.Add(keys...), l.suspect.Add(keys...), l.epoch
 	l.sealed = nil
 }
@@ -131,8 +130,6 @@ func (l *Ledger) HasSuspectKeys() bool {
 func (l *Ledger) LoseRecords(keys record.RangeSet) {
 	l.DistrustDisk(keys)
 	l.previouslyComplete = l.previouslyComplete.Subtract(keys)
-	l.historyHint = l.historyHint.Subtract(keys)
-	l.copies.keys = l.copies.keys.Subtract(keys)
 	if keys.Covers(record.FullRange) {
 		l.storeGeneration = 0
 	}
@@ -141,21 +138,9 @@ func (l *Ledger) LoseRecords(keys record.RangeSet) {
 // GetStoreGeneration returns the lowest generation of a store for which the ledger is true.
 func (l *Ledger) GetStoreGeneration() uint64 { return l.storeGeneration }
 
-// NoteEviction must accompany every eviction that the node learns of. Where the node is not complete, it may not know that the member was a holder.
-func (l *Ledger) NoteEviction(evicted Tenure) {
-	l.epoch++
-	l.copies.addEviction(notedEviction{evicted.Position, l.epoch})
-	if !slices.Equal(l.previouslyComplete, l.ListKeys(StateComplete)) && !slices.Contains(l.laterEvictions, evicted.Position) {
-		l.laterEvictions = append(slices.Clip(l.laterEvictions), evicted.Position)
-	}
-}
-
-// HasResolved reports whether the node has completed or copied keys since the departure of the member at position, which is in its table.
-// Only the node's own ledger counts, because one dishonest source could otherwise dismiss a whole group.
-func (l *Ledger) HasResolved(keys record.Range, position placement.Position) bool {
-	hasCompleted := l.previouslyComplete.Covers(keys) && !slices.Contains(l.laterEvictions, position)
-	return (hasCompleted || l.copies.hasResolved(keys, position)) && !l.isFormerHolder(position, keys) && !l.overflow.keys.Overlaps(keys)
-}
+// DoubtEarlierTenures is for a node that knows of no vote of its own, and whose peers may have retired an earlier tenure.
+// It then counts as suspect only where it is named as a former holder.
+func (l *Ledger) DoubtEarlierTenures() { l.unverified = record.RangeSet{record.FullRange} }
 
 // ExpireOutside drops the suspicion and the expired former holders of the keys outside retained. The caller's view must be current,
 // so that retained includes every key that the node has not lost to another member since it last voted.
@@ -199,17 +184,12 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 		event, l.storeGeneration = EventCompareComplete, max(l.storeGeneration, finished.StoreGeneration)
 	}
 	if l.GetState(finished.Keys) != StateComplete {
-		l.spans = l.spans.update(keys, func(status keyStatus) keyStatus {
-			if finished.Epoch < status.since {
-				return status
-			}
-			return status.apply(event, l.epoch)
-		})
+		l.spans = l.spans.applyComparison(finished, event)
 		compared := l.spans[l.spans.findIndex(finished.Keys.First) : l.spans.findIndex(finished.Keys.Last)+1]
 		l.previouslyComplete = l.previouslyComplete.Add(compared.selectKeys(func(status keyStatus) bool { return status.state == StateComplete })...)
-		if len(l.laterEvictions) > 0 && slices.Equal(l.previouslyComplete, l.ListKeys(StateComplete)) {
-			l.laterEvictions = nil
-		}
+	}
+	if isComplete && l.resolved.findLowestState(finished.Keys) != StateComplete {
+		l.resolved = l.resolved.applyComparison(finished, event)
 	}
 	if isComplete && !l.IsDistrustedSince(finished.Epoch) && l.unverified.Overlaps(finished.Keys) {
 		l.unverified, l.suspect, isChanged = l.unverified.Subtract(keys), l.suspect.Subtract(keys), true
@@ -223,9 +203,6 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 		l.unverified = l.unverified.Subtract(keys.Subtract(l.suspect).Subtract(l.incompleteExits))
 		isChanged = isChanged || !slices.Equal(l.unverified, previous.unverified)
 	}
-	if isComplete && l.updateCopies(finished) {
-		isChanged = true
-	}
 	if isComplete && l.dropEntrants(keys, finished.Epoch) {
 		isChanged = true
 	}
@@ -235,7 +212,7 @@ func (l *Ledger) ApplyComparison(finished Comparison) (isChanged bool) {
 	if l.updateOverflow(finished) {
 		isChanged = true
 	}
-	return isChanged || !slices.Equal(l.spans, previous.spans)
+	return isChanged || !slices.Equal(l.spans, previous.spans) || !slices.Equal(l.resolved, previous.resolved)
 }
 
 // resolveFormerHolders drops the former holders of a complete comparison's keys that had left before it began. It reports whether there were any.

@@ -61,7 +61,7 @@ func TestSpansMatchOneStatePerKey(t *testing.T) {
 			keys = keys.Add(buildRange(byte(first), byte(last)))
 		}
 		event, snapshot, spans := Event(random.IntN(int(EventCompareComplete)+1)), ledger, slices.Clone(ledger.spans)
-		if ledger.applyEvent(keys, event); !slices.Equal(snapshot.spans, spans) {
+		if ledger.applyEvent(&ledger.spans, keys, event); !slices.Equal(snapshot.spans, spans) {
 			t.Fatalf("event %d changed a snapshot", event)
 		}
 		for index := range expected {
@@ -144,33 +144,6 @@ func TestFirstTenureSinceARestartIsNotSuspect(t *testing.T) {
 		if actual := ledger.BuildReport(record.FullRange, true).Disk; actual != testCase.expected {
 			t.Errorf("%s: the disk is %d, expected %d", testCase.name, actual, testCase.expected)
 		}
-	}
-}
-
-func TestResolvedEvictions(t *testing.T) {
-	for _, testCase := range []struct {
-		name         string
-		afterRestart func(*Ledger)
-		isResolved   bool
-	}{
-		{"eviction before the restart", func(*Ledger) {}, true},
-		{"eviction after the restart", func(ledger *Ledger) { ledger.NoteEviction(departed) }, false},
-		{"eviction between two restarts", func(ledger *Ledger) {
-			ledger.NoteEviction(departed)
-			*ledger = RestoreLedger(ledger.Export(wholeCell, Clock{}), wholeCell, Clock{}, 0)
-		}, false},
-		{"another eviction after the restart", func(ledger *Ledger) { ledger.NoteEviction(Tenure{}) }, true},
-		{"lost records", func(ledger *Ledger) { ledger.LoseRecords(record.RangeSet{buildRange(5, 5)}) }, false},
-	} {
-		t.Run(testCase.name, func(t *testing.T) {
-			ledger := newCompleteLedger(record.FullRange)
-			ledger.NoteEviction(departed)
-			ledger = RestoreLedger(ledger.Export(wholeCell, Clock{}), wholeCell, Clock{}, 0)
-			testCase.afterRestart(&ledger)
-			if actual := ledger.HasResolved(record.FullRange, departed.Position); actual != testCase.isResolved {
-				t.Errorf("HasResolved = %t, expected %t", actual, testCase.isResolved)
-			}
-		})
 	}
 }
 

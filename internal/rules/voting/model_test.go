@@ -104,6 +104,7 @@ func (m *model) clone() *model {
 func (m *model) addMember(rank int) *modelMember {
 	member := &modelMember{tenure: Tenure{Position: placement.Position{byte(len(m.members))}}, presence: PresenceMember, ledger: NewLedger(), table: modelTable{group: m.table.group}}
 	member.snapshot = member.readDisk()
+	member.ledger.SetRetained(wholeCell)
 	m.members = slices.Insert(m.members, rank, member)
 	return member
 }
@@ -169,11 +170,11 @@ func (member *modelMember) applyTable(next modelTable) {
 	for _, tenure := range next.evicted {
 		if !slices.Contains(member.table.evicted, tenure) {
 			member.ledger.AddFormerHolder(tenure, wholeCell, 0)
-			member.ledger.NoteEviction(tenure)
 		}
 	}
 	member.table = next
 	member.ledger.SetResponsibility(member.getResponsibility(), nil, 0)
+	member.ledger.SetRetained(member.getResponsibility())
 	if member.getResponsibility() == nil {
 		member.ledger.ExpireOutside(nil, 0)
 	}
@@ -190,11 +191,7 @@ func (m *model) findRank(position placement.Position) int {
 // newSurvey returns a survey of asker without sources.
 func (m *model) newSurvey(asker *modelMember) Survey {
 	survey := Survey{Keys: record.FullRange, Sources: make([]Source, 0, len(m.members)), FindPresence: func(tenure Tenure) Presence {
-		presence := m.findMember(tenure.Position).presence
-		if presence != PresenceMember && asker.ledger.HasResolved(record.FullRange, tenure.Position) {
-			return PresenceResolved
-		}
-		return presence
+		return m.findMember(tenure.Position).presence
 	}}
 	survey.IsNearer = func(_ record.Key, a, b placement.Position) bool { return m.findRank(a) < m.findRank(b) }
 	for _, tenure := range m.table.group {

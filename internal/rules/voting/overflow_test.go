@@ -34,6 +34,7 @@ func TestOnlyAFullNodeDropsExcessFormerHolders(t *testing.T) {
 
 func TestDroppedFormerHoldersLeaveNoHistory(t *testing.T) {
 	ledger, cell := newLedgerWithHolders(MaxFormerHolderCount+1), record.RangeSet{record.FullRange}
+	ledger.SetRetained(cell)
 	epoch := ledger.GetEpoch()
 	for _, step := range []struct {
 		finished     Comparison
@@ -49,7 +50,7 @@ func TestDroppedFormerHoldersLeaveNoHistory(t *testing.T) {
 			t.Errorf("after %+v: Disk = %d and IsComplete = %t, expected %d and true", step.finished, report.Disk, ledger.IsComplete(), step.expectedDisk)
 		}
 		for name, actual := range map[string]bool{
-			"HasHistory": report.HasHistory, "HasResolved": ledger.HasResolved(record.FullRange, placement.Position{}),
+			"HasHistory": report.HasHistory, "coverable": len(ledger.SelectCoverable(record.FullRange, []Tenure{{}})) > 0,
 			"saved history": len(ledger.Export(cell, Clock{}).PreviouslyComplete) > 0,
 		} {
 			if actual != expected {

@@ -9,11 +9,12 @@ import (
 
 // Saved is the durable part of a Ledger.
 type Saved struct {
-	PreviouslyComplete record.RangeSet `cbor:"1,keyasint,omitempty"`
+	// History is only in the ledgers of releases without checkpoints. It has the keys that were resolved in the saved table.
+	History            record.RangeSet `cbor:"1,keyasint,omitempty"`
 	FormerHolders      []SavedHolder   `cbor:"2,keyasint,omitempty"`
 	Deferrals          []SavedDeferral `cbor:"3,keyasint,omitempty"`
 	StoreGeneration    uint64          `cbor:"4,keyasint,omitempty"`
-	HistoryHint        record.RangeSet `cbor:"5,keyasint,omitempty"`
+	PreviouslyComplete record.RangeSet `cbor:"5,keyasint,omitempty"`
 }
 
 // SavedHolder is a FormerHolder.
@@ -38,12 +39,7 @@ type Clock struct {
 
 // Export returns what a restart must not forget about the retained keys.
 func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
-	saved := Saved{PreviouslyComplete: l.previouslyComplete, StoreGeneration: l.storeGeneration}
-	if len(l.laterEvictions) > 0 {
-		saved.PreviouslyComplete = l.ListKeys(StateComplete)
-	}
-	saved.PreviouslyComplete = saved.PreviouslyComplete.Subtract(l.overflow.keys)
-	saved.HistoryHint = l.previouslyComplete.Add(l.historyHint...).Subtract(saved.PreviouslyComplete)
+	saved := Saved{PreviouslyComplete: l.previouslyComplete.Subtract(l.overflow.keys), StoreGeneration: l.storeGeneration}
 	for _, holder := range l.formerHolders {
 		if keys := holder.Keys.Intersect(retained); len(keys) > 0 {
 			saved.FormerHolders = append(saved.FormerHolders, SavedHolder{Tenure: holder.Tenure, Keys: keys})
@@ -59,7 +55,7 @@ func (l *Ledger) Export(retained record.RangeSet, clock Clock) Saved {
 
 // RestoreLedger returns the ledger of a node that may have voted in an earlier run. No deadline is more than maxDelay away, whatever the wall clock says.
 func RestoreLedger(saved Saved, responsibility record.RangeSet, clock Clock, maxDelay time.Duration) Ledger {
-	l := Ledger{spans: newSpanList(), previouslyComplete: saved.PreviouslyComplete, historyHint: saved.HistoryHint, storeGeneration: saved.StoreGeneration}
+	l := Ledger{spans: newSpanList(), resolved: newSpanList(), previouslyComplete: saved.PreviouslyComplete.Add(saved.History...), storeGeneration: saved.StoreGeneration}
 	l.SetResponsibility(responsibility, nil, 0)
 	for _, deferral := range saved.Deferrals {
 		delay := min(max(time.Unix(deferral.RepairAtUnix, 0).Sub(clock.WallTime), 0), maxDelay)
@@ -70,5 +66,6 @@ func RestoreLedger(saved Saved, responsibility record.RangeSet, clock Clock, max
 	}
 	l.RestartCatchUp()
 	l.DistrustDisk(record.RangeSet{record.FullRange})
+	l.resolved = l.resolved.update(saved.History, func(keyStatus) keyStatus { return keyStatus{state: StateComplete} })
 	return l
 }

@@ -84,6 +84,16 @@ func (l spanList) update(keys record.RangeSet, change func(keyStatus) keyStatus)
 	return updated
 }
 
+// applyComparison returns the list after event, in those keys of finished that have not been entered or interrupted since it began.
+func (l spanList) applyComparison(finished Comparison, event Event) spanList {
+	return l.update(record.RangeSet{finished.Keys}, func(status keyStatus) keyStatus {
+		if finished.Epoch < status.since {
+			return status
+		}
+		return status.apply(event, finished.Epoch)
+	})
+}
+
 func (l spanList) findIndex(key record.Key) int {
 	return sort.Search(len(l), func(index int) bool { return !record.IsLess(&l[index].keys.Last, &key) })
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
 
 // listUnreadableSources returns the sources whose unreadable data may have the last copy of a saved record, although no ledger names them:
@@ -21,4 +22,15 @@ func (s *Survey) listUnreadableSources() (unreadable []placement.Position) {
 		}
 	}
 	return unreadable
+}
+
+// hasCredibleHistory reports whether more sources have completed the cell with their present disks than may lie.
+func (s *Survey) hasCredibleHistory() bool {
+	count := 0
+	for _, source := range s.Sources {
+		if source.Report.Disk == DiskComplete || source.Report.HasHistory {
+			count++
+		}
+	}
+	return count >= quorum.Intersecting
 }

@@ -33,8 +33,6 @@ const (
 	PresenceMember
 	// PresenceGone is revoked or has left. Its copies count as destroyed, because a leaver hands over only what it has not lost.
 	PresenceGone
-	// PresenceResolved is evicted, and Ledger.HasResolved applies.
-	PresenceResolved
 )
 
 // Survey is what a comparison of one cell has learned so far.
@@ -128,7 +126,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		tenure := holder.Tenure
 		switch presence := s.FindPresence(tenure); {
 		case s.Group.Contains(tenure.Position):
-		case presence == PresenceEvicted && s.isCovered(tenure), presence == PresenceResolved:
+		case presence == PresenceEvicted && s.isCovered(tenure):
 			continue
 		case presence == PresenceMember:
 			countPresent(tenure.Position, holder.Keys)

@@ -15,7 +15,7 @@ import (
 // minGarbageBytes is the obsolete data below which the file is not compacted.
 const minGarbageBytes = 32 << 10
 
-// Append durably adds checkpoints, which replace the earlier ones of their ranges. It may iterate several times,
+// Append durably adds checkpoints, which replace the earlier ones of their ranges, as overlayEntries says. It may iterate several times,
 // and may drop the checkpoints outside retained. After an error or a crash the log has all of checkpoints or none.
 func (l *Log) Append(checkpoints iter.Seq[Checkpoint], retained record.RangeSet) error {
 	if err := l.compact(retained); err != nil {
@@ -112,7 +112,7 @@ func (l *Log) writeBatch(name string, start int64, chargedBytes *int64, fill fun
 		}
 		return errors.Join(err, file.Close())
 	}
-	err = tryWrite(quota.PriorityClient)
+	err = tryWrite(quota.PriorityRepair)
 	if errors.Is(quota.WrapNoSpace(err), quota.ErrFull) {
 		err = l.account.RetryWithReserve(func() error { return tryWrite(quota.PriorityReserve) })
 	}

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - A checkpoint is returned only with the coverage and the keys that were saved. Damage can only remove checkpoints.
-//   - Key lists use only space that uploads could. Without it, a checkpoint has the fingerprint of its list alone.
+//   - Key lists use only space that repairs could. Without it, a checkpoint has the fingerprint of its list alone, and replaces none with a list.
 package checkpointlog
 
 import (
@@ -102,12 +102,13 @@ func (l *Log) removeFile(name string) error {
 }
 
 // overlayEntries returns entries followed by added, without those that later ones replace entirely.
+// Any new record invalidates an entry without a list, so that replaces only its like.
 func overlayEntries(entries []liveEntry, added []entry) []liveEntry {
 	entries = slices.Clone(entries)
 	for _, next := range added {
 		keys := record.RangeSet{next.Coverage.Keys}
 		for index := range entries {
-			if entries[index].keys.Overlaps(next.Coverage.Keys) {
+			if entries[index].keys.Overlaps(next.Coverage.Keys) && (next.hasList() || !entries[index].hasList()) {
 				entries[index].keys = entries[index].keys.Subtract(keys)
 			}
 		}

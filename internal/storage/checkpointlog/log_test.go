@@ -109,6 +109,18 @@ func TestFullDiskKeepsTheFingerprint(t *testing.T) {
 	}
 }
 
+func TestFingerprintReplacesNoList(t *testing.T) {
+	fileSystem, listed, fingerprinted := memfs.New(1), newCheckpoint(1, 1, 1, 1000), newCheckpoint(1, 1, 2, 1000)
+	log := newLog(t, fileSystem)
+	appendCheckpoints(t, log, listed)
+	log.account.Release(-log.account.GetAvailableBytes(quota.PriorityRepair))
+	appendCheckpoints(t, log, fingerprinted)
+	appendCheckpoints(t, log, fingerprinted)
+	log = reloadAfterCrash(t, fileSystem)
+	requireContent(t, log, listed.Keys, listed, fingerprinted)
+	requireContent(t, log, append(slices.Clone(listed.Keys), record.Key{1, 0xff}), listed)
+}
+
 func TestDamageOnlyRemovesCheckpoints(t *testing.T) {
 	original, saved := memfs.New(1), []Checkpoint{newCheckpoint(1, 1, 1, 2), newCheckpoint(2, 2, 2, 2)}
 	writer := newLog(t, original)

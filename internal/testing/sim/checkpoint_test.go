@@ -63,6 +63,7 @@ func TestOutageAfterAnOldDepartureRaisesNoAlarm(t *testing.T) {
 			f.writeRandomRecords(60, 100) // An empty store has no history, which the first start relies on.
 			for _, m := range f.nearest {
 				f.stopNode(m, false)
+				f.writeVersion2Table(m, nil)
 				m.removeCheckpoints()
 			}
 			f.restartAndSettle(f.nearest...)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -59,7 +60,9 @@ func (s *simulation) rebootMembers(members []*member) {
 func (s *simulation) backUpAtCleanStop(members []*member) (backups []*memfs.FS) {
 	s.stopCleanly(members...)
 	for _, m := range members {
-		backups = append(backups, m.disk.fs.Clone())
+		backup := m.disk.fs.Clone()
+		backup.SetLimit(math.MaxInt64) // The fault that has filled the filesystem frees only the original.
+		backups = append(backups, backup)
 	}
 	s.restartAfter(0, members...)
 	return backups
