@@ -464,6 +464,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A member missed both the join and the revocation of a newcomer](bugs/unseen-revoked-newcomer.md)
 - [The upgrade on a full btrfs never started](bugs/upgrade-on-full-btrfs.md)
 - [The checker took the time of a decision for that of the removal](bugs/inventory-before-removal.md)
+- [A relayed miss crashed the download that followed it](bugs/relayed-miss-crashes-a-download.md)
 - [An upgrade from the first release raises an alarm for a recent, repaired eviction](bugs/upgrade-soon-after-an-eviction.md)
 - [An upgrade raises an alarm for an eviction from before the newcomers' joins](bugs/upgraded-newcomers-lack-a-tombstone.md)
 - [Uploads failed for 19 s after `network recover`](bugs/uploads-fail-after-a-recovery.md)

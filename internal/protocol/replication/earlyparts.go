@@ -52,7 +52,7 @@ func (s *Service) requestEarlyParts(key record.Key, view *membership.View, group
 		s.earlyRequestCount.Add(-requestCount)
 		return nil
 	}
-	early := &earlyParts{peers: group, partSize: plan.partSize, minSize: (quorum.GroupSize-1)*minStripePartCount*plan.scaledSize + 1}
+	early := &earlyParts{peers: slices.Clone(group), partSize: plan.partSize, minSize: (quorum.GroupSize-1)*minStripePartCount*plan.scaledSize + 1}
 	for stripeIndex := 1; stripeIndex < len(group); stripeIndex++ {
 		replies := sched.NewQueue[rpc.Reply](s.Runtime)
 		early.replies[stripeIndex] = replies
