@@ -389,6 +389,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A read did not ask the former holders behind the nearby members](bugs/read-misses-distant-holders.md)
 - [Reads without a part got 503 on a full downlink](bugs/reads-without-parts-reported-as-unavailable.md)
 - [The redirect for an unclean path escaped it twice](bugs/redirect-escapes-path-twice.md)
+- [A leaver's large log made its neighbours report that they were full](bugs/refused-log-reported-as-full.md)
 - [Revocations that `revoke` had withheld and refused spread with the next newcomer](bugs/refused-revocation-spreads.md)
 - [Refused uploads were replicated into the space for repairs](bugs/refused-uploads-use-repair-space.md)
 - [One failed write stopped a registrar until its restart](bugs/registrar-after-a-failed-write.md)

@@ -19,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
 
 // waitForOutput runs fenwick until its standard output contains every part of expected.
@@ -166,6 +167,24 @@ func TestHealthOfFullNode(t *testing.T) {
 }
 
 // waitForProgress waits until node is in the middle of activity, and requires a total that is within a third of expectedBytes.
+func TestRefusedPruneLogMakesNoMemberFull(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runCommand(t, "devnet", "up", "--dir", directory, "--nodes", "8", "--hour", "1h", "--capacity", "4MB")
+	cluster := openCluster(t, directory)
+	nodes := cluster.listNodes()
+	writeRecords(t, nodes[0], generateRecords(5, 300))
+	cluster.runDevnet("leave", nodes[7].Name)
+	waitForLog(t, nodes[7], "the members have no space for it")
+	for _, node := range nodes[:7] {
+		status, err := node.FetchStatus(t.Context())
+		requireNoError(t, err)
+		if slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == health.CodeFull }) {
+			t.Errorf("%s reports that it is full with %d of %d bytes used", node.Name, status.UsedBytes, status.CapacityBytes)
+		}
+	}
+}
+
 func waitForProgress(t *testing.T, node devnet.Node, activity api.Activity, expectedBytes int64) {
 	t.Helper()
 	waitUntil(t, func() error {

@@ -93,9 +93,10 @@ func (n *Node) ReadPruneLog(address api.PruneLogAddress, name string, offset int
 }
 
 // handleAndObserve is handleRequest, and tells the monitor of each refusal for lack of space.
+// Kept prune logs have a small share of the capacity, so the refusal of one does not show that the node is full.
 func (n *Node) handleAndObserve(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 	reply := n.handleRequest(sender, class, request)
-	if wire.Status(reply.Kind) == wire.StatusFull {
+	if method := wire.Method(request.Kind); wire.Status(reply.Kind) == wire.StatusFull && method != wire.MethodOfferLog && method != wire.MethodKeepLog {
 		n.monitor.NoteRefusal()
 	}
 	return reply
