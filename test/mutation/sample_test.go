@@ -7,6 +7,9 @@ func init() {
 		{"three members suffice", byModel, []edit{{"rules/voting/sample.go", "quorum.Intersecting + 1", "quorum.Intersecting"}}},
 		{"an entrant counts", byModel, []edit{{"rules/voting/sample.go", " && !s.isEntrant(source.Position)", ""}}},
 		{"every comparison asks the whole group", byCost, []edit{{"protocol/replication/repair.go", "!sampled.Covers(cell.Range)", "true"}}},
+		{"a sample ends the check of a recent write", detectByTest("protocol/replication", "TestSampleEndsNoPeriodicCheckOfARecentWrite"), []edit{
+			{"protocol/replication/differencereport.go", "!c.ownReport.HasHistory ||", "true ||"},
+		}},
 		{"a stalled cell has no backoff", byStall, []edit{{"protocol/replication/repair.go", "due.Subtract(waiting).Subtract(r.stalled)", "due.Subtract(waiting)"}}},
 		{"a complete member of a stalled cell has no backoff", detectByTest("testing/sim", "TestStalledCellsCostAnIdleNetworkLittle/4 restarts"), []edit{
 			{"protocol/replication/stall.go", "!standing.Ledger.GetState(keys).IsCompared()", "standing.Ledger.GetState(keys) != voting.StateIncomplete"},

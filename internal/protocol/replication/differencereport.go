@@ -56,6 +56,7 @@ func (c *comparison) reportDifference() {
 
 // noteAgreement follows a complete comparison. If the whole group has the node's keys, the cell needs no periodic check.
 // With isSampled, every member compares, so a majority suffices: two majorities share a member, and a group that differs has one that finds that.
+// A member may have compared before a write that it has missed, so all but entrants still check the cells with recent writes.
 // A source that differs then counts as a difference, because the other members' samples may omit this node.
 func (c *comparison) noteAgreement(isSampled bool) {
 	s, equalCount := c.service, 1
@@ -70,7 +71,7 @@ func (c *comparison) noteAgreement(isSampled bool) {
 			return
 		}
 	}
-	if equalCount == len(c.cell.Group) || isSampled && 2*equalCount > len(c.cell.Group) {
+	if equalCount == len(c.cell.Group) || isSampled && 2*equalCount > len(c.cell.Group) && (!c.ownReport.HasHistory || s.isUnchangedSinceAgreement(c.cell.Range)) {
 		s.agreements.add(c.cell.Range, version)
 	}
 }

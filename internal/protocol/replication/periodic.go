@@ -62,6 +62,29 @@ func (t *agreementTable) takeAll() (agreements []agreement) {
 	return agreements
 }
 
+// listOverlapping returns the agreements that overlap keys.
+func (t *agreementTable) listOverlapping(keys record.Range) (overlapping []agreement) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, agreed := range t.agreements {
+		if _, overlaps := agreed.keys.Intersect(keys); overlaps {
+			overlapping = append(overlapping, agreed)
+		}
+	}
+	return overlapping
+}
+
+// isUnchangedSinceAgreement reports whether the node's records in keys are those of agreements with any groups.
+func (s *comparisonService) isUnchangedSinceAgreement(keys record.Range) bool {
+	var unchanged record.RangeSet
+	for _, agreed := range s.agreements.listOverlapping(keys) {
+		if agreed.version.fingerprint == s.summarizeCell(agreed.keys).Fingerprint {
+			unchanged = unchanged.Add(agreed.keys)
+		}
+	}
+	return unchanged.Covers(keys)
+}
+
 // isAgreed reports whether keys is an unchanged cell of agreements, or what a join has left of one.
 func (s *comparisonService) isAgreed(agreements []agreement, keys record.Range, group placement.GroupID) bool {
 	return slices.ContainsFunc(agreements, func(agreed agreement) bool {
