@@ -75,16 +75,25 @@ func (s *simulation) createTombstone(index int, isEvicted bool) identity.Member 
 	return tombstone
 }
 
-// listRememberedEvictions returns those of oldEvictions that a serving member has not retired.
-func (s *simulation) listRememberedEvictions() (remembered []*member) {
+// acceptOldLosses does what the alarms ask for the departures of ageNetwork. Those had no records, so it counts an exemption of its own.
+func (s *simulation) acceptOldLosses() {
+	var remembered []*member
+	isNamed, alarmed := false, s.listAlarmedKeys()
 	for _, m := range s.selectMembers((*member).isServing) {
+		alarms := strings.Join(m.run.node.GetStatus().Alarms, "")
 		for _, known := range m.run.node.ListMembers() {
 			if evicted := s.oldEvictions[known.PublicKey]; evicted != nil && !slices.Contains(remembered, evicted) {
 				remembered = append(remembered, evicted)
 			}
+			isNamed = isNamed || s.oldEvictions[known.PublicKey] != nil && strings.Contains(alarms, known.Position.String())
 		}
 	}
-	return remembered
+	if !isNamed && len(alarmed) == 0 {
+		return
+	}
+	s.useExemption(exemptOldLoss)
+	s.revokeMembers(remembered)
+	s.operator.Go(func() { s.acceptLoss(record.RangeSet{record.FullRange}) })
 }
 
 // callAnyMember runs call in the process of a random serving member, and reports whether it has returned within a departure timeout.

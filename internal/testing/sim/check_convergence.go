@@ -101,20 +101,17 @@ func (m *member) hasBootstrapPeer(other *member) bool {
 
 // revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good,
 // or if those and the members that have restarted or been evicted since the last convergence could be a write quorum.
+// Old departures count towards neither, so no alarm for them alone is excused.
 func (s *simulation) revokeOnAlarm() {
-	retired := append(s.selectMembers(func(m *member) bool { return m.isRetired }), s.listRememberedEvictions()...)
+	retired := s.selectMembers(func(m *member) bool { return m.isRetired })
 	suspects := s.selectMembers(func(m *member) bool {
 		return m.run == nil || m.run != m.converged.run || m.getIncarnation() != m.converged.incarnation
 	})
 	if (len(retired) > maxLossCount || len(retired) > 0 && len(suspects) >= writeQuorum) && s.hasLossAlarm() {
 		s.useExemption(exemptRevocation)
 		s.alarmRevokedAt = s.scheduler.Now()
+		s.acceptOldLosses()
 		s.revokeMembers(retired)
-	}
-	if alarmed := s.listAlarmedKeys(); len(alarmed) > 0 && len(suspects) >= writeQuorum {
-		s.useExemption(exemptRevocation)
-		s.alarmRevokedAt = s.scheduler.Now()
-		s.operator.Go(func() { s.acceptLoss(alarmed) })
 	}
 }
 
