@@ -34,7 +34,7 @@ func init() {
 		}},
 		{"eviction on 10 votes", detectByTest("testing/sim", "TestEvictionNeedsTwoThirdsOfPanel/10 signers"), []edit{
 			{"protocol/membership/eviction.go", "isPanelQuorum(len(votes),", "isPanelQuorum(len(votes)+1,"},
-			{"protocol/membership/eviction.go", "if !tally.IsQuorum() {", "if false {"},
+			{"protocol/membership/eviction.go", "if !tally.IsQuorum() && ", "if false && "},
 			{"protocol/membership/eviction.go", "if !s.excludesHiddenGrants(view, subject, tally, &hidden) {", "if false {"},
 		}},
 		{"eviction without witnesses", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{

@@ -45,7 +45,28 @@ func init() {
 			{task, "s.changeLedger((*voting.Ledger).DoubtEarlierTenures)", "_ = voting.DiskIntact"},
 		}},
 		{"a signer that replaced a retired member is a witness", detectByTest("testing/sim", "TestRetirementDuringPartitionDoesNotSplitTheNetwork"), []edit{
-			{"protocol/membership/witness.go", "!hasRetired && ", "(hasRetired || !hasRetired) && "},
+			{"protocol/membership/witness.go", "!s.table.retirement.mark.Marker.IsMarker() && ", ""},
+		}},
+		{"a signer without the snapshot is a witness", byMembership("TestSignerWithoutTheSnapshotIsNoWitness"), []edit{
+			{"protocol/membership/witness.go", " && reply.StatementDigest == s.features.GetSet().GetDigest()", ""},
+		}},
+		{"a signer without the tombstones is a witness", byMembership("TestSignerWithoutTheTombstonesIsNoWitness"), []edit{
+			{"protocol/membership/witness.go", "reply.TombstoneDigest == s.table.tombstones.digest && ", ""},
+		}},
+		{"a missed revocation displaces no witness", byMembership("TestOnlyASignerWithoutAMissedRevocationCountsEvictions"), []edit{
+			{"protocol/membership/witness.go", "if missed.RevokedCount == 0 {", "if true {"},
+		}},
+		{"a lost member always needs witnesses", detectByTest("testing/sim", "TestLostMemberIsEvictedWithoutItsGrantors"), []edit{
+			{"rules/lease/rules.go", "unawareCount <= quorum.MaxMissing", "unawareCount <= 0"},
+		}},
+		{"a side that gives support needs no witnesses", detectByTest("rules/lease", "TestEvictionWithoutWitnessesLeavesOnlyAStaleSide"), []edit{
+			{"rules/lease/rules.go", "unawareCount <= quorum.MaxMissing", "unawareCount <= quorum.MaxMissing+1"},
+		}},
+		{"abstainers may grant without witnesses", detectByTest("rules/lease", "TestEvictionWithoutWitnessesLeavesOnlyAStaleSide"), []edit{
+			{"rules/lease/rules.go", " && IsEvictableBy(t.VoteCount, t.PanelSize)", ""},
+		}},
+		{"silent members need no witnesses", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
+			{"protocol/membership/eviction.go", " + len(s.listOtherSilent(view, subject))", ""},
 		}},
 		{"missed evictions displace no witness", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
 			{"rules/lease/replacement.go", "t.otherCount-selectHonestBound(t.missedCounts)", "t.otherCount"},

@@ -157,7 +157,7 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 		return nil
 	}
 	tally.WitnessCount = max(tally.WitnessCount, replacements.CountWitnesses())
-	if !tally.IsQuorum() {
+	if !tally.IsQuorum() && !s.needsNoWitnesses(view, subject, tally, hidden.CountRevoked()) {
 		s.logger.Warn("cannot evict a member, because much of its panel was evicted since its last heartbeat; revoke it if it is lost",
 			"position", subject.Position(), "vote_count", tally.VoteCount, "witness_count", tally.WitnessCount)
 		return nil
@@ -169,6 +169,22 @@ func (s *Service) requestVotes(view *View, subject *identity.Member, isPoll bool
 	return votes
 }
 
+// needsNoWitnesses is tally.NeedsNoWitnesses after a survey. It is false in a network that is too large for one.
+func (s *Service) needsNoWitnesses(view *View, subject *identity.Member, tally lease.EvictionTally, revokedCount int) bool {
+	if view.listSurveyed() == nil || !tally.NeedsNoWitnesses(1+revokedCount) {
+		return false
+	}
+	return tally.NeedsNoWitnesses(1 + revokedCount + len(s.listOtherSilent(view, subject)))
+}
+
+// listOtherSilent pings the surveyed members other than subject, and returns those that do not answer.
+func (s *Service) listOtherSilent(view *View, subject *identity.Member) []*identity.Member {
+	surveyed := slices.DeleteFunc(view.listSurveyed(), func(member *identity.Member) bool { return member == subject })
+	round := s.newPingRound(view)
+	round.reachAll(surveyed)
+	return round.listSilent(surveyed)
+}
+
 // excludesHiddenGrants is hidden.ExcludesLease, or else listWithoutLease. It counts the silent members only if the result depends on them.
 // Without a survey, every member that a newcomer has displaced from the panel knows of that.
 func (s *Service) excludesHiddenGrants(view *View, subject *identity.Member, tally lease.EvictionTally, hidden *lease.HiddenGrantTally) bool {
@@ -176,9 +192,7 @@ func (s *Service) excludesHiddenGrants(view *View, subject *identity.Member, tal
 	if hidden.SilentCount = len(surveyed); hidden.ExcludesLease(tally) {
 		return true
 	}
-	round := s.newPingRound(view)
-	round.reachAll(surveyed)
-	silent := round.listSilent(surveyed)
+	silent := s.listOtherSilent(view, subject)
 	hidden.SilentCount = len(silent)
 	return hidden.ExcludesLease(tally) || surveyed != nil && slices.Contains(s.listWithoutLease(view, append(silent, subject)), subject)
 }

@@ -27,6 +27,8 @@ type leaseState struct {
 	evictedSinceLapse []lease.MemberID
 	// polled has the members that other collectors have tried to evict since the last round of heartbeats.
 	polled []placement.Position
+	// matchingHistories has the members of the panel that have had the same tombstones and statements as this process.
+	matchingHistories []placement.Position
 	// disputed has the members with an eviction that did not verify in this view.
 	disputed       []placement.Position
 	disputes       disputeQueue
@@ -86,6 +88,7 @@ func (s *Service) addPanelReply(round *lease.Round, position placement.Position,
 	if s.sealer.isStopped {
 		return
 	}
+	s.notePanelHistory(position, reply)
 	s.sealer.addTestimony(from, cleanstop.Testimony(reply.Testimony))
 	standing, now, expiry := *s.GetStanding(), s.runtime.Now(), round.SentAt.Add(s.network.LeaseDuration())
 	if isLate && !standing.HasLease(now) || !s.tableState.AllowsLeases() || s.findOtherPosition() != nil || s.features.isOutdated() {

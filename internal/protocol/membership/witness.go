@@ -58,10 +58,26 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 	wasActive := func(member *identity.Member) bool { // State disregards an eviction.
 		return member.State == identity.StateActive || member.Position() == s.position
 	}
-	hasRetired := s.table.retirement.mark.Marker.IsMarker() // The node may then have replaced a member that its table lacks.
-	vote.IsWitness = !hasRetired && slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
+	vote.IsWitness = s.hasEveryEviction() && slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
 	vote.IsNewcomer = s.getSelf().GetRelativeIncarnation() > 0 || s.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
 	return vote
+}
+
+// notePanelHistory records whether reply, from the member of the node's panel at position, has the node's tombstones and statements.
+// The caller holds mutex.
+func (s *Service) notePanelHistory(position placement.Position, reply *wire.HeartbeatReply) {
+	matching := &s.leases.matchingHistories
+	if len(*matching) < quorum.PanelSize && !slices.Contains(*matching, position) &&
+		reply.TombstoneDigest == s.table.tombstones.digest && reply.StatementDigest == s.features.GetSet().GetDigest() {
+		*matching = append(*matching, position)
+	}
+}
+
+// hasEveryEviction is false if the node may have replaced a member that its table lacks, because that is retired. A new or emptied node
+// has a lease before it has the tombstones and the snapshot, so most of its panel must have shown that it lacks neither. The caller holds mutex.
+func (s *Service) hasEveryEviction() bool {
+	panelSize := len(s.GetStanding().findPanel(s.position, 1))
+	return !s.table.retirement.mark.Marker.IsMarker() && len(s.leases.matchingHistories) >= quorum.Majority(panelSize)
 }
 
 // selectPanelWith returns the panel of subject among revoked and the members of the table for which isCandidate is true. The caller holds mutex.

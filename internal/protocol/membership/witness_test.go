@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 // addOldEvictions gives every member count settled evictions, so that it counts as a replacement on most of its panels.
@@ -42,5 +43,55 @@ func TestMemberWithoutLeaseSignsNoEviction(t *testing.T) {
 	n.scheduler.RunFor(30 * time.Second)
 	if signed, _ := n.services[1].decideEviction(n.keys[1], &wire.Evict{Position: n.certificates[0].Position}); signed != nil || n.hasLease(1) {
 		t.Errorf("signs = %v with lease = %v, expected neither", signed != nil, n.hasLease(1))
+	}
+}
+
+// isWitnessAfterALoss restarts signer with an empty disk after a crash of subject, and returns whether its vote would be that of a witness.
+func (n *testNetwork) isWitnessAfterALoss(signer, subject int, afterStart func()) bool {
+	n.processes[subject].Crash()
+	n.restartFrom(signer, memfs.New(1))
+	afterStart()
+	n.scheduler.RunFor(5 * time.Second)
+	n.expectLeases("after the loss of the disk", signer, signer+1, true)
+	service := n.services[signer]
+	return service.buildVote(service.FindMember(n.certificates[subject].Position)).IsWitness
+}
+
+func TestSignerWithoutTheSnapshotIsNoWitness(t *testing.T) {
+	for _, hasRetired := range []bool{false, true} {
+		n := startTestNetwork(t, 12)
+		if hasRetired {
+			n.retireFirstMembers(1)
+		}
+		n.statements[5] = nil
+		if actual := n.isWitnessAfterALoss(5, 6, func() { n.statements[5].isIsolated = true }); actual == hasRetired {
+			t.Errorf("with hasRetired = %t, the signer is a witness: %t", hasRetired, actual)
+		}
+	}
+}
+
+// Only two members have the eviction at each poll, so the signer cannot pull it.
+func TestSignerWithoutTheTombstonesIsNoWitness(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	for index, service := range n.services {
+		service.storeMembers([]*identity.Member{new(n.newFormerMember(index / 2).evicted)}, originHistory)
+	}
+	if n.isWitnessAfterALoss(5, 6, func() {}) {
+		t.Error("the signer is a witness, although its panel has other tombstones")
+	}
+}
+
+func TestOnlyASignerWithoutAMissedRevocationCountsEvictions(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	n.scheduler.RunFor(10 * time.Second)
+	n.processes[0].Crash()
+	service := n.services[1]
+	subject := service.FindMember(n.certificates[0].Position)
+	if vote := service.buildVote(subject); vote.MissedOrdinal != 1 || vote.UnacknowledgedCount != 0 {
+		t.Errorf("before a revocation the vote is %+v, expected MissedOrdinal 1 and UnacknowledgedCount 0", vote)
+	}
+	service.storeMember(new(identity.NewRevocation(n.authority, n.certificates[2], identity.RevocationLost)))
+	if vote := service.buildVote(subject); vote.MissedOrdinal != 0 || vote.UnacknowledgedCount != 1 {
+		t.Errorf("after it the vote is %+v, expected MissedOrdinal 0 and UnacknowledgedCount 1", vote)
 	}
 }

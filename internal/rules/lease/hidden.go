@@ -31,12 +31,15 @@ func selectHonestBound(bounds []int) int {
 	return slices.Sorted(slices.Values(bounds))[min(quorum.MaxMissing, len(bounds)-1)]
 }
 
+// CountRevoked returns an upper bound on the revoked members that the subject may regard as active. There must be a vote.
+func (t *HiddenGrantTally) CountRevoked() int { return selectHonestBound(t.unacknowledgedCounts) }
+
 // ExcludesLease reports whether no revoked member can grant the subject of votes a lease, or the hidden grants give it none,
 // or at most 2 members can give leased ones. With the subject, those are too few for any quorum of a group. There must be a vote.
 func (t *HiddenGrantTally) ExcludesLease(votes EvictionTally) bool {
 	// Each newcomer may have displaced a revoked member or a silent one.
 	vanishedCount := selectHonestBound(t.onPanelCounts) + t.newcomerCount
-	revokedCount := min(selectHonestBound(t.unacknowledgedCounts), vanishedCount)
+	revokedCount := min(t.CountRevoked(), vanishedCount)
 	// A newcomer on a panel that was not full has displaced nobody, and a displaced member that answers is aware of it.
 	knownSize, abstainingCount := max(votes.KnownPanelSize, votes.PanelSize-t.newcomerCount), votes.PanelSize-votes.VoteCount
 	silentCount := max(t.SilentCount, abstainingCount)

@@ -23,6 +23,9 @@ func (t *ReplacementTally) AddVote(hasHeard bool, missedCount int) {
 }
 
 // CountWitnesses returns a lower bound of EvictionTally.WitnessCount.
+//
+// HiddenGrantTally does not know which of those are newcomers, and need not: the signers with a count have found no missed revocation,
+// and are enough to make its CountRevoked zero.
 func (t *ReplacementTally) CountWitnesses() int {
 	if len(t.missedCounts) < quorum.Intersecting {
 		return 0

@@ -1,6 +1,10 @@
 package lease
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+)
 
 func TestEachMissedEvictionDisplacesOneWitness(t *testing.T) {
 	const otherCount = 8
@@ -24,5 +28,47 @@ func TestEachMissedEvictionDisplacesOneWitness(t *testing.T) {
 		if actual := tally.CountWitnesses(); actual != testCase.expected {
 			t.Errorf("%s: CountWitnesses() = %d, expected %d", name, actual, testCase.expected)
 		}
+	}
+}
+
+// Signers that report a count have no unacknowledged revocation. Every other signer reports the worst.
+func TestCountedWitnessesLeaveNoHiddenGrant(t *testing.T) {
+	for countedCount := range quorum.PanelSize + 1 {
+		var replacements ReplacementTally
+		var hidden HiddenGrantTally
+		for index := range quorum.PanelSize {
+			if index < countedCount {
+				replacements.AddVote(true, 0)
+				hidden.AddVote(0, quorum.PanelSize, false)
+			} else {
+				replacements.AddVote(false, -1)
+				hidden.AddVote(quorum.PanelSize, quorum.PanelSize, false)
+			}
+		}
+		if witnessCount, revokedCount := replacements.CountWitnesses(), hidden.CountRevoked(); (witnessCount > 0) != (revokedCount == 0) {
+			t.Errorf("with %d counts, CountWitnesses() = %d and CountRevoked() = %d, expected exactly one zero", countedCount, witnessCount, revokedCount)
+		}
+	}
+}
+
+// Only the unaware members and the abstainers give leased grants. A joiner on that side can have all of the former on its panel.
+func TestEvictionWithoutWitnessesLeavesOnlyAStaleSide(t *testing.T) {
+	acceptedCount := 0
+	for panelSize := quorum.GroupSize - 1; panelSize <= quorum.PanelSize; panelSize++ {
+		for voteCount := range panelSize + 1 {
+			for unawareCount := 1; unawareCount <= quorum.PanelSize; unawareCount++ {
+				if !(EvictionTally{PanelSize: panelSize, VoteCount: voteCount}).NeedsNoWitnesses(unawareCount) {
+					continue
+				}
+				acceptedCount++
+				joiner := GrantTally{PanelSize: quorum.GroupSize - 1, GrantCount: quorum.GroupSize - 1, LeasedCount: unawareCount}
+				if joiner.ExcludesStaleSide() || unawareCount >= quorum.Write || panelSize-voteCount >= quorum.LeasedGrants {
+					t.Fatalf("%d votes of %d need no witnesses with unawareCount = %d", voteCount, panelSize, unawareCount)
+				}
+			}
+		}
+	}
+	if acceptedCount == 0 {
+		t.Error("every tally needs witnesses")
 	}
 }

@@ -185,3 +185,31 @@ func TestNewcomersEvictALostMemberInAnAgedNetwork(t *testing.T) {
 		f.retireAndReplace([]*member{lost}, 0, 20)
 	})
 }
+
+// Every member that has had a heartbeat from the lost one forgets that.
+func TestLostMemberIsEvictedWithoutItsGrantors(t *testing.T) {
+	t.Parallel()
+	for name, removeGrantors := range map[string]func(f *guardFixture, grantors []*member){
+		"they leave": func(f *guardFixture, grantors []*member) {
+			f.startNewcomers(groupSize + 1)
+			f.sleep(settleDuration)
+			f.askToLeave(grantors)
+		},
+		"their disks are replaced in turn": func(f *guardFixture, grantors []*member) {
+			for _, m := range grantors {
+				f.wipeDisk(m)
+				f.startNode(m)
+				f.sleep(time.Second)
+			}
+		},
+	} {
+		runGuardTest(t, name, 9, func(f *guardFixture) {
+			f.ageNetwork(4 * waveCount)
+			lost := f.members[0]
+			f.destroyMember(lost)
+			removeGrantors(f, slices.Clone(f.members[1:]))
+			f.checkConvergence()
+			f.require(f.counts[string(exemptRevocation)] == 0, "the network needed the authority")
+		})
+	}
+}
