@@ -3,16 +3,16 @@ package mutation
 func init() {
 	registerMutations("tombstone", []mutation{
 		{"a newcomer gets no tombstones", detectByTest("protocol/membership", "TestNewcomerPullsEveryTombstone"), []edit{
-			{"protocol/membership/heartbeat.go", "s.startTombstonePull(tombstoneSources)", "_ = tombstoneSources"},
+			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != s.getTombstoneDigest() {", "if false {"},
 		}},
 		{"an old table revives members", detectByTest("testing/sim", "TestOldTableRevivesNobody"), []edit{
-			{"protocol/membership/heartbeat.go", "s.startTombstonePull(tombstoneSources)", "_ = tombstoneSources"},
+			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != s.getTombstoneDigest() {", "if false {"},
 		}},
 		{"newcomers probe no evicted member", detectByTest("testing/sim", "TestRestartOfNewcomersWithAnOldTombstoneRaisesNoAlarm"), []edit{
-			{"protocol/membership/heartbeat.go", "s.startTombstonePull(tombstoneSources)", "_ = tombstoneSources"},
+			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != s.getTombstoneDigest() {", "if false {"},
 		}},
 		{"newcomers know of no evicted holder", detectByTest("testing/sim", "TestNewcomersRememberAnEvictedHolder"), []edit{
-			{"protocol/membership/heartbeat.go", "s.startTombstonePull(tombstoneSources)", "_ = tombstoneSources"},
+			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != s.getTombstoneDigest() {", "if false {"},
 		}},
 		{"old evictions are a newcomer's former holders", detectByTest("protocol/membership", "TestNewcomerPullsEveryTombstone"), []edit{
 			{"protocol/membership/merge.go", "s.departures[:departureCount]", "s.departures[:max(departureCount, len(s.departures))]"},
