@@ -130,6 +130,7 @@ func addWaveFlags(flags *pflag.FlagSet, sizes *bench.WaveSizes) {
 	flags.DurationVar(&sizes.Hour, "hour", time.Hour, "the network's time scale")
 	flags.DurationVar(&sizes.BaselineDuration, "baseline", 10*time.Second, "how long to measure the load without the wave")
 	flags.BoolVar(&sizes.IsPruningHeld, "hold-pruning", false, "start audits only after the hand-off, so that all surplus competes at once")
+	flags.StringVar(&sizes.TimelinePath, "timeline", "", "write the wave's progress and the load of the disk and CPU to this CSV `file`, 4 rows a second")
 }
 
 func addBenchReclaimFlags(flags *pflag.FlagSet) benchmarkBuilder {

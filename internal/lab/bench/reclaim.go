@@ -24,6 +24,8 @@ type WaveSizes struct {
 	BaselineDuration time.Duration
 	// IsPruningHeld starts the audits only after the hand-off, so that all surplus competes at once.
 	IsPruningHeld bool
+	// TimelinePath, unless empty, is the CSV file for the samples of the wave.
+	TimelinePath string
 }
 
 func (w WaveSizes) getClusterOptions() clusterOptions {
@@ -106,11 +108,13 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, blocked *blo
 	}
 	measured := &localWave{wave: wave{
 		oldNodes: c.listRunning(), memberCount: sizes.NodeCount + sizes.NewcomerCount, isReclaimed: blocked.requireProvableReclaimed(ctx),
-		startNewcomers: c.newWaveStarter(ctx, newcomers), isPruningHeld: sizes.IsPruningHeld,
+		startNewcomers: c.newWaveStarter(ctx, newcomers), isPruningHeld: sizes.IsPruningHeld, isLocal: true,
 	}}
 	measured.computeLeastWork(oldHolders, newcomers, blocked.keys, s.workload.Ledger.ListEntries())
 	_, _, err := s.runTraffic(ctx, "", foreground, func() error {
-		usage, err := c.measureUsage(ctx, "", func() error { return s.runWave(ctx, &measured.wave) })
+		usage, err := c.measureUsage(ctx, "", func() error {
+			return c.recordTimeline(ctx, sizes.TimelinePath, func() error { return s.runWave(ctx, &measured.wave) })
+		})
 		if err == nil {
 			s.report.AddHeadline("deletions_per_cpu_second", measured.activity.prunedCount/usage.CPUSeconds)
 			s.report.AddViolation(c.session.checkSpaceReturned(ctx, measured.oldNodes))

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -20,6 +22,8 @@ type wave struct {
 	isReclaimed condition
 	// isPruningHeld keeps the old nodes from auditing until the hand-off has ended.
 	isPruningHeld bool
+	// isLocal reports that the nodes use this machine's disk and processors directly.
+	isLocal bool
 
 	// The other fields are set by runWave.
 	newcomers, nodes             []*node
@@ -52,12 +56,15 @@ func (s *session) runWave(ctx context.Context, w *wave) (err error) {
 		return err
 	}
 	var startedAt time.Time
-	if w.newcomers, startedAt, err = w.startNewcomers(); err != nil {
+	if err := w.runPhase(s, "handoff_", func() error {
+		if w.newcomers, startedAt, err = w.startNewcomers(); err != nil {
+			return err
+		}
+		w.nodes = slices.Concat(w.oldNodes, w.newcomers)
+		s.printProgress("%d started nodes are joining", len(w.newcomers))
+		_, err := s.waitForPhase(ctx, "the hand-off ends", w.newcomers, checkSynchronized)
 		return err
-	}
-	w.nodes = slices.Concat(w.oldNodes, w.newcomers)
-	s.printProgress("%d started nodes are joining", len(w.newcomers))
-	if _, err := s.waitUntil(ctx, "the hand-off ends", w.newcomers, checkSynchronized); err != nil {
+	}); err != nil {
 		return err
 	}
 	w.handoffSeconds = time.Since(startedAt).Seconds()
@@ -72,7 +79,10 @@ func (s *session) runWave(ctx context.Context, w *wave) (err error) {
 		}
 		return nil
 	}, w.isReclaimed)
-	if w.finalStatuses, err = s.waitUntil(ctx, "the surplus is reclaimed", w.nodes, isFinished); err != nil {
+	if err := w.runPhase(s, "prune_", func() error {
+		w.finalStatuses, err = s.waitForPhase(ctx, "the surplus is reclaimed", w.nodes, isFinished)
+		return err
+	}); err != nil {
 		return err
 	}
 	w.totalSeconds = time.Since(startedAt).Seconds()
@@ -84,6 +94,30 @@ func (s *session) runWave(ctx context.Context, w *wave) (err error) {
 	s.report.Add("moved_mb", w.activity.movedBytes/1e6)
 	s.report.AddHeadline("bytes_moved_per_byte_freed", w.activity.movedBytes/w.activity.prunedBytes)
 	return nil
+}
+
+// runPhase also reports the machine's figures during phase, with names that start with prefix, if the nodes are local.
+func (w *wave) runPhase(s *session, prefix string, phase func() error) error {
+	if !w.isLocal {
+		return phase()
+	}
+	return s.measureMachine(prefix, phase)
+}
+
+// waitForPhase is waitUntil, and then prints what the slowest node lacked at its last unsuccessful poll.
+func (s *session) waitForPhase(ctx context.Context, goal string, nodes []*node, isMet condition) ([]api.Status, error) {
+	var latestShortfall atomic.Pointer[error]
+	statuses, err := s.waitUntil(ctx, goal, nodes, func(current *node, status api.Status) error {
+		err := isMet(current, status)
+		if err != nil {
+			latestShortfall.Store(new(fmt.Errorf("%s: %w", current.name, err)))
+		}
+		return err
+	})
+	if shortfall := latestShortfall.Load(); err == nil && shortfall != nil {
+		s.printProgress("slowest until %s: %v", goal, *shortfall)
+	}
+	return statuses, err
 }
 
 func (s *session) reportDeletions(total activity, seconds float64) {
