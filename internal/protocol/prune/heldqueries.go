@@ -9,8 +9,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
-// maxHeldQueriesPerPeer allows for queries that their rounds have superseded.
-const maxHeldQueriesPerPeer = 4 * maxAuditCount
+const (
+	// maxHeldQueriesPerPeer allows for queries that their rounds have superseded.
+	maxHeldQueriesPerPeer = 4 * maxAuditCount
+	// A held query is evaluated at most evaluationsPerDelay times in its expected wait. Each evaluation scans the queue,
+	// so one for each query at each change would be cubic in the number of jobs.
+	evaluationsPerDelay = 64
+)
 
 // heldQuery is a query whose reply waits for a change of the queue.
 type heldQuery struct {
@@ -43,11 +48,14 @@ func (q *readQueue) holdQuery(request readRequest, query *wire.QueryProver) {
 	}
 	defer q.removeHeldQuery(held)
 	for {
-		timeout := computeHoldTime(query, new(q.getStatus(request)), q.runtime.Now().Sub(startedAt))
+		status := q.getStatus(request)
+		timeout := computeHoldTime(query, &status, q.runtime.Now().Sub(startedAt))
 		if timeout <= 0 {
 			return
 		}
-		held.signal.Wait(timeout)
+		pause := min(status.Delay/evaluationsPerDelay, timeout)
+		sched.Sleep(q.runtime, pause)
+		held.signal.Wait(timeout - pause)
 	}
 }
 

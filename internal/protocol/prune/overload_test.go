@@ -142,3 +142,26 @@ func TestQueuedChallengeIsNotPolled(t *testing.T) {
 		t.Errorf("the audit sent %d queries, expected at most %d", count, limit)
 	}
 }
+
+func TestSurveyIsRepeatedOnceLongQueuesHaveEmptied(t *testing.T) {
+	const estimatedTime, actualTime = time.Minute, time.Second
+	for name, busyIndexes := range map[string][]int{"two members": {0, 1}, "pruner": {quorum.GroupSize}} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+			n.addCellSurplus(5)
+			for _, index := range busyIndexes {
+				node := n.nodes[index]
+				node.process.Go(func() {
+					job := node.queue.enqueueLocal(readRequest{byteCount: int(assumedBytesPerSecond * estimatedTime.Seconds())})
+					node.queue.run(job, func(func(int) bool) { sched.Sleep(node.Runtime, actualTime) })
+				})
+			}
+			n.startPruning()
+			n.waitForSurplus(0, actualTime+time.Second)
+			// One held query separates two surveys. The round then sends as many as in TestQueuedChallengeIsNotPolled.
+			if count, limit := n.countCalls("query_prover"), int64(2*quorum.GroupSize+1+2*quorum.Proof+2); count > limit {
+				t.Errorf("the pruner sent %d queries, expected at most %d", count, limit)
+			}
+		})
+	}
+}

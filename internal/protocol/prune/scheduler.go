@@ -318,10 +318,31 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 		maxDelay = min(maxDelay, surveyed.getQuorumTime((*prover).getReadTime)+2*surveyed.roundTrip+minQueueTime)
 	}
 	if excess := surveyed.getQuorumTime((*prover).getDelay) - maxDelay; excess > 0 {
-		state.surveyAt = now.Add(sched.AddJitter(service.Runtime, min(minSurveyInterval+excess+maxDelay/8, service.getProgressTimeout())))
+		s.postponeSurvey(state, surveyed, maxDelay, min(minSurveyInterval+excess+maxDelay/8, service.getProgressTimeout()))
 		return
 	}
 	s.startAudit(state, surveyed)
+}
+
+// postponeSurvey schedules the next survey of state for when the queues of surveyed are expected to be within maxDelay, after about timeout.
+// Shared reads and withdrawn challenges can empty a queue in a tenth of its estimate. So a cell that no running audit will wake asks for that news.
+func (s *scheduler) postponeSurvey(state *cellState, surveyed *survey, maxDelay, timeout time.Duration) {
+	service, now := s.service, s.service.Runtime.Now()
+	surveyAt := now.Add(sched.AddJitter(service.Runtime, timeout))
+	if state.surveyAt = surveyAt; state.runningCount > 0 {
+		return
+	}
+	service.Runtime.Go(func() {
+		if !service.awaitShortQueue(surveyed, maxDelay, surveyAt.Sub(now)) {
+			return
+		}
+		s.events.Push(func() {
+			if state.surveyAt == surveyAt {
+				state.surveyAt = min(surveyAt, now.Add(minMargin)) // A member that reports false news gets no faster polls than this.
+			}
+		})
+		s.signal.Notify()
+	})
 }
 
 // takeBatch removes the next batch from the remainder of state, and returns its records. Only an audit with an inventory gets damaged ones.

@@ -23,6 +23,8 @@ type survey struct {
 	self    placement.Position
 	group   placement.Group
 	provers []*prover // parallel to group
+	// query is the latest one that the members were sent.
+	query wire.QueryProver
 	// local has the status of the pruner's own queue.
 	local     prover
 	roundTrip time.Duration
@@ -47,6 +49,7 @@ func (s *Service) isStalled(member *identity.Member) bool {
 // unless the seventh reply can decide the result.
 func (s *Service) runSurvey(target *survey, query wire.QueryProver) {
 	query.Group = target.group.ComputeID()
+	target.query = query
 	timeout, startedAt := s.getMaxRoundTimeout(), s.Runtime.Now()
 	fanout := s.Client.NewFanout(getQueryClass(query), timeout)
 	for _, current := range target.provers {
@@ -77,6 +80,25 @@ func (s *Service) runSurvey(target *survey, query wire.QueryProver) {
 		}
 	}
 	target.local.status = new(s.queue.getStatus(readRequest{peer: target.self, byteCount: int(query.Bytes)}))
+}
+
+// awaitShortQueue waits, for up to timeout, until the queue that has delayed a quorum of surveyed the most is within maxDelay.
+// It returns false if that has not happened. surveyed must have a quorum of available members.
+func (s *Service) awaitShortQueue(surveyed *survey, maxDelay, timeout time.Duration) bool {
+	query, quorumDelay := surveyed.query, surveyed.getQuorumTime((*prover).getDelay)
+	query.HoldTime, query.AwaitedStart = timeout, maxDelay
+	var latest prover
+	if index := slices.IndexFunc(surveyed.provers, func(p *prover) bool { return p.getDelay() == quorumDelay }); index >= 0 {
+		request := wire.EncodeList(wire.MethodQueryProver, query)
+		reply := s.Client.Call(surveyed.provers[index].member, getQueryClass(query), request, timeout)
+		reply.Message = wire.SplitReplies(reply.Message, 1)[0]
+		latest.status, _ = rpc.Decode[wire.ProverStatus](reply)
+	} else {
+		request := readRequest{peer: surveyed.self, byteCount: int(query.Bytes)}
+		s.queue.holdQuery(request, &query)
+		latest.status = new(s.queue.getStatus(request))
+	}
+	return latest.getDelay() <= maxDelay
 }
 
 // needsLastReply reports whether a quorum of replies to query may not be a quorum of holders: one lacks a key, or has no room in a blocked cell.
