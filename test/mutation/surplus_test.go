@@ -23,6 +23,9 @@ func init() {
 		{"a newcomer without space displaces holders", detectByTest("testing/sim", "TestNewcomerWithoutSpaceDisplacesNoHolder"), []edit{
 			{"protocol/replication/join.go", "!j.mayJoinFull()", "false"},
 		}},
+		{"a cell sleeps for the estimate of a long queue", detectByTest("protocol/prune", "TestSurveyIsRepeatedOnceLongQueuesHaveEmptied"), []edit{
+			{"protocol/prune/survey.go", "return latest.getDelay() <= maxDelay", "return false"},
+		}},
 		{"a failed disk starts audits", detectByTest("testing/sim", "TestFailedDiskDeletesNothing"), []edit{
 			{"protocol/prune/scheduler.go", "s.service.Store.GetFailure() != nil", "false"},
 			{"protocol/prune/commit.go", "s.Store.GetFailure() != nil", "false"},

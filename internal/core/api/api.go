@@ -143,7 +143,10 @@ type Status struct {
 	// VersionConflict is set while the node's version or network file keeps it from voting.
 	VersionConflict string `json:"version_conflict,omitempty"`
 	// Synchronized is true if the node has reconciled every key that it is responsible for, apart from those whose repair is not due yet.
-	Synchronized      bool            `json:"synchronized"`
+	Synchronized bool `json:"synchronized"`
+	// NotSynchronizedReason is set whenever Synchronized is false.
+	NotSynchronizedReason string `json:"not_synchronized_reason,omitempty"`
+
 	Responsibility    record.RangeSet `json:"responsibility"`
 	ActiveMemberCount int             `json:"active_member_count"`
 	// Deferred is the part of Responsibility that the node has gained by an eviction, and whose older records it has not copied yet.

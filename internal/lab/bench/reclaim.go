@@ -57,6 +57,9 @@ func (r Reclaim) Validate() error {
 }
 
 func (r Reclaim) run(ctx context.Context, s *session) error {
+	if r.PausedCount > quorum.MaxMissing && s.options.RingCount != 1 {
+		return fmt.Errorf("--paused is %d, expected at most %d unless --rings is 1: no take-over is confirmed in a group with more paused members", r.PausedCount, quorum.MaxMissing)
+	}
 	var measured *localWave
 	err := s.runOnCluster(ctx, r.getClusterOptions(), func(c *cluster) (err error) {
 		if err := s.preloadMixed(ctx, r.RecordCount); err != nil {

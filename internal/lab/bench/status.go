@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func requireAll(conditions ...condition) condition {
 
 func checkSynchronized(_ *node, status api.Status) error {
 	if status.State != identity.StateActive || !status.Synchronized || len(status.Deferred) > 0 {
-		return fmt.Errorf("state %s, synchronized %t, %d records, %d deferred ranges", status.State, status.Synchronized, status.RecordCount, len(status.Deferred))
+		return fmt.Errorf("state %s, %d records, %d deferred ranges: %s", status.State, status.RecordCount, len(status.Deferred), cmp.Or(status.NotSynchronizedReason, "synchronized"))
 	}
 	return nil
 }

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
@@ -25,7 +27,8 @@ func (n *Node) collectStatus() api.Status {
 	status.Deferred = standing.Ledger.ListDeferredKeys()
 	status.LacksLease = !standing.HasLease(n.runtime.Now())
 	status.Voting = status.NotVotingReason == ""
-	status.Synchronized = status.Voting && standing.IsConfirmed() && len(standing.Ledger.ListDueKeys(n.runtime.Now())) == 0
+	status.NotSynchronizedReason = cmp.Or(status.NotVotingReason, n.describePendingKeys(standing))
+	status.Synchronized = status.NotSynchronizedReason == ""
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
 	status.SpareKeys = n.prune.SelectSpareKeys(standing.View)
 	for _, spare := range status.SpareKeys {
@@ -61,6 +64,19 @@ func (n *Node) collectStatus() api.Status {
 		status.Alarms = append(status.Alarms, err.Error())
 	}
 	return status
+}
+
+// describePendingKeys returns why a voting node is not synchronized, or "" if it is.
+func (n *Node) describePendingKeys(standing *membership.Standing) string {
+	switch due := standing.Ledger.ListDueKeys(n.runtime.Now()); {
+	case len(standing.Unconfirmed) > 0:
+		return fmt.Sprintf("more than %d earlier members have not confirmed the take-over of %d key ranges", quorum.MaxMissing, len(standing.Unconfirmed))
+	case !standing.IsConfirmed():
+		return "too few members have confirmed the node's activation"
+	case len(due) > 0:
+		return fmt.Sprintf("%d key ranges await a comparison with their groups", len(due))
+	}
+	return ""
 }
 
 func (n *Node) findNotVotingReason(standing *membership.Standing) string {

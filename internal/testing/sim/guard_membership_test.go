@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -243,5 +244,22 @@ func TestConfirmationIsDurable(t *testing.T) {
 		f.restoreSnapshot(confirmer, confirmer.disk.fs.CloneDurable())
 		f.restartAndSettle(confirmer)
 		f.require(confirmer.knows(newcomer), "%v has lost the record that it confirmed", confirmer)
+	})
+}
+
+func TestStatusNamesAnUnconfirmedTakeOver(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "3 unaware members", guardMemberCount, func(f *guardFixture) {
+		unaware := f.nearest[:3]
+		f.refuseConfirmations(func(confirmer *member, _ identity.Member) bool { return slices.Contains(unaware, confirmer) })
+		newcomer := f.joinAtKey()
+		f.sleep(settleDuration)
+		status := newcomer.run.node.GetStatus()
+		f.require(!status.Synchronized && strings.Contains(status.NotSynchronizedReason, "have not confirmed the take-over"),
+			"Synchronized = %t and NotSynchronizedReason = %q, expected an unconfirmed take-over", status.Synchronized, status.NotSynchronizedReason)
+		unaware = nil
+		f.sleep(settleDuration)
+		status = newcomer.run.node.GetStatus()
+		f.require(status.Synchronized && status.NotSynchronizedReason == "", "NotSynchronizedReason = %q after every confirmation, expected none", status.NotSynchronizedReason)
 	})
 }
