@@ -13,6 +13,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -124,28 +126,39 @@ func readManifest(path string, visit func(manifest.Entry) error) error {
 	return manifest.ReadFile(path, visit)
 }
 
-// checkItems sets the checks of items.
+// checkItems sets the checks of items. It asks for each distinct key once, in key order.
 func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) error {
 	var keys []client.Key
 	for _, item := range items {
 		keys = append(keys, item.Keys...)
 	}
-	checks := make([]client.CopyCheck, 0, len(keys))
-	for batch := range slices.Chunk(keys, maxBatchCount) {
+	slices.SortFunc(keys, client.Key.Compare)
+	keys = slices.Compact(keys)
+	checks := make([]client.CopyCheck, len(keys))
+	findIndex := func(key client.Key) int {
+		index, _ := slices.BinarySearchFunc(keys, key, client.Key.Compare)
+		return index
+	}
+	err := runBatches(ctx, checker.batchSlots, keys, func(ctx context.Context, batch []client.Key) error {
 		batchChecks, err := checker.checkCopies(ctx, batch)
-		if err != nil {
-			return err
-		}
-		checks = append(checks, batchChecks...)
+		copy(checks[findIndex(batch[0]):], batchChecks)
+		checker.progress.advance(len(batchChecks))
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	for _, item := range items {
-		item.checks, checks = checks[:len(item.Keys)], checks[len(item.Keys):]
+		item.checks = make([]client.CopyCheck, len(item.Keys))
+		for index, key := range item.Keys {
+			item.checks[index] = checks[findIndex(key)]
+		}
 	}
 	return nil
 }
 
-// checkBatch is checkItems, except that a checksum which is not a record stands for the blocks of its file in imported, which may be nil.
-func checkBatch(ctx context.Context, checker *copyChecker, imported *importedTree, source string, items []*checkItem) error {
+// checkWindow is checkItems, except that a checksum which is not a record stands for the blocks of its file in imported, which may be nil.
+func checkWindow(ctx context.Context, checker *copyChecker, imported *importedTree, source string, items []*checkItem) error {
 	err := checkItems(ctx, checker, items...)
 	for _, item := range items {
 		if err != nil || imported == nil || !item.isManifestEntry || !item.checks[0].NotFound {
@@ -195,14 +208,15 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 		return err
 	}
 	progress := startProgress(console, "check", false, func() int64 { return -1 })
-	pipeline, checker := newPipeline(ctx), &copyChecker{checkKeys: gateway.CheckCopies}
+	pipeline := newPipeline(ctx, maxConcurrentWindows)
+	checker := &copyChecker{checkKeys: gateway.CheckCopies, batchSlots: semaphore.NewWeighted(maxConcurrentBatches), progress: progress}
 	counts, hasMissingChecksum := map[verdict]int{}, false
 	var pending []*checkItem
-	pendingKeyCount := 0
+	pendingKeyCount, windowCount := 0, 0
 	submitPending := func() error {
 		items := pending
-		pending, pendingKeyCount = nil, 0
-		return pipeline.submit(func(ctx context.Context) error { return checkBatch(ctx, checker, imported, source, items) }, func() error {
+		pending, pendingKeyCount, windowCount = nil, 0, windowCount+1
+		return pipeline.submit(func(ctx context.Context) error { return checkWindow(ctx, checker, imported, source, items) }, func() error {
 			for _, item := range items {
 				result := item.computeResult(options.MinCopies)
 				counts[result.Verdict]++
@@ -211,13 +225,12 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 					return err
 				}
 			}
-			progress.advance(len(items))
 			return nil
 		})
 	}
 
 	err = readItems(pipeline.ctx, gateway, source, func(item *checkItem) error {
-		if pending, pendingKeyCount = append(pending, item), pendingKeyCount+len(item.Keys); pendingKeyCount < maxBatchCount {
+		if pending, pendingKeyCount = append(pending, item), pendingKeyCount+len(item.Keys); pendingKeyCount < getWindowKeyCount(windowCount) {
 			return context.Cause(pipeline.ctx)
 		}
 		return submitPending()

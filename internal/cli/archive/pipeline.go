@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxConcurrentBatches bounds the memory of a pipeline, and its share of a gateway's concurrent checks.
-const maxConcurrentBatches = 4
-
 // pipeline processes batches concurrently and reports them in the order of submission. The first error stops it.
 type pipeline struct {
 	ctx   context.Context
@@ -17,15 +14,15 @@ type pipeline struct {
 	lastReported chan struct{}
 }
 
-func newPipeline(ctx context.Context) *pipeline {
+func newPipeline(ctx context.Context, concurrency int) *pipeline {
 	p := &pipeline{lastReported: make(chan struct{})}
 	close(p.lastReported)
 	p.group, p.ctx = errgroup.WithContext(ctx)
-	p.group.SetLimit(maxConcurrentBatches)
+	p.group.SetLimit(concurrency)
 	return p
 }
 
-// submit blocks while maxConcurrentBatches are in progress. Calls of report never overlap.
+// submit blocks while the limit of batches is in progress. Calls of report never overlap.
 // It returns the error that stopped the pipeline, if any.
 func (p *pipeline) submit(process func(context.Context) error, report func() error) error {
 	previousReported, reported := p.lastReported, make(chan struct{})

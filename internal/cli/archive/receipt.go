@@ -89,7 +89,7 @@ func writeReceipt(ctx context.Context, gateway *client.Client, console Console, 
 		_ = os.Remove(path) // createFileAt reports a file that remains.
 	}
 	writer := &receiptWriter{
-		gateway: gateway, pipeline: newPipeline(ctx), hasCertificate: map[client.Position]bool{},
+		gateway: gateway, pipeline: newPipeline(ctx, maxConcurrentBatches), hasCertificate: map[client.Position]bool{},
 		progress: startProgress(console, "receipt", false, func() int64 { return -1 }),
 	}
 	err := createFileAt(path, func(output io.Writer) error {

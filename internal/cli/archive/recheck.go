@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 )
@@ -16,6 +18,9 @@ const reducedCheckCount = 4
 // copyChecker repeats the checks that a gateway leaves unanswered. It limits the time of a request, and large records on a slow link may not fit in one.
 type copyChecker struct {
 	checkKeys func(context.Context, []client.Key) ([]client.CopyCheck, error)
+	// batchSlots and progress are for checkItems.
+	batchSlots *semaphore.Weighted
+	progress   *progress
 	// link is held for reading by first requests, and for writing by repeated ones, which so have the gateway's link to themselves.
 	link sync.RWMutex
 }

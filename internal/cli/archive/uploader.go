@@ -25,14 +25,13 @@ const (
 	// slotBytes is the size for which a record counts as one upload. It bounds the bytes in transfer, 16 MiB by
 	// default, so that concurrent uploads on a link of 10 Mbit/s finish within the gateway's timeouts.
 	slotBytes = 64 << 10
-	// MaxParallelism is the most records that the batches in progress hold.
-	MaxParallelism = maxConcurrentBatches * maxBatchCount
+	// MaxParallelism is the limit of UploadOptions.Parallelism.
+	MaxParallelism = 1024
 
-	// A batch ends at maxBatchCount records to send, once it has maxBatchBytes, or at maxEntryCount entries.
-	maxBatchCount = client.MaxBatchCount
-	maxEntryCount = 64 * maxBatchCount
-	maxBatchBytes = 8 << 20
-	// markSaved samples sampleCount of a batch's records of at most maxSampledBytes.
+	// A window also ends once it has maxWindowBytes to send, or at maxEntryCount entries.
+	maxWindowBytes = 32 << 20
+	maxEntryCount  = 2 * maxWindowKeyCount
+	// markSaved samples sampleCount of a window's records of at most maxSampledBytes.
 	sampleCount     = 16
 	maxSampledBytes = 64 << 10
 	// Records of at most maxCombinedRecordSize share requests of up to maxCombinedBytes, which a node sends to its peers in one step.
@@ -50,14 +49,14 @@ type UploadOptions struct {
 	Force bool
 }
 
-// upload is the state of one distinct record of a batch.
+// upload is the state of one distinct record of a window.
 type upload struct {
 	record.Record
 	wasSaved bool
 	err      error
 }
 
-type batch struct {
+type uploadWindow struct {
 	entries   []manifest.Entry
 	uploads   map[record.Key]*upload
 	byteCount int
@@ -73,8 +72,10 @@ type uploader struct {
 	// reportSaved receives the saved entries in the order of the calls of add.
 	reportSaved func(manifest.Entry) error
 	pipeline    *pipeline
-	slots       *semaphore.Weighted
-	pending     batch
+	// slots bound the uploads, and batchSlots the confirmations.
+	slots, batchSlots *semaphore.Weighted
+	pending           uploadWindow
+	windowCount       int
 	// isSaved has keys that need no request. It may be nil.
 	isSaved map[record.Key]bool
 	// isBatchRouteRefused is set once a gateway or a proxy has refused a request with several records.
@@ -94,7 +95,8 @@ func newUploader(ctx context.Context, gateway *client.Client, options UploadOpti
 	options.Parallelism = min(options.Parallelism, GetMaxConnectionCount())
 	return &uploader{
 		ctx: ctx, gateway: gateway, options: options, progress: progress, reportSaved: reportSaved,
-		pipeline: newPipeline(ctx), slots: semaphore.NewWeighted(int64(options.Parallelism)),
+		pipeline: newPipeline(ctx, maxConcurrentWindows),
+		slots:    semaphore.NewWeighted(int64(options.Parallelism)), batchSlots: semaphore.NewWeighted(maxConcurrentBatches),
 	}, nil
 }
 
@@ -109,15 +111,14 @@ func (u *uploader) add(name string, item record.Record) error {
 	u.pending.entries = append(u.pending.entries, manifest.Entry{Key: item.Key, Name: name})
 	switch {
 	case u.isSaved[item.Key]:
-		u.skippedCount.Add(1)
-		u.progress.advance(len(item.Data))
+		u.countSkipped(item)
 	case u.pending.uploads[item.Key] == nil:
 		u.pending.uploads[item.Key] = &upload{Record: item}
 		u.pending.byteCount += len(item.Data)
 	default:
 		u.progress.advance(len(item.Data))
 	}
-	if len(u.pending.uploads) < maxBatchCount && len(u.pending.entries) < maxEntryCount && u.pending.byteCount < maxBatchBytes {
+	if len(u.pending.uploads) < getWindowKeyCount(u.windowCount) && len(u.pending.entries) < maxEntryCount && u.pending.byteCount < maxWindowBytes {
 		return context.Cause(u.pipeline.ctx)
 	}
 	return u.submitPending()
@@ -132,57 +133,69 @@ func (u *uploader) getQuotaRefusal() error {
 
 func (u *uploader) submitPending() error {
 	submitted := u.pending
-	u.pending = batch{}
+	u.pending, u.windowCount = uploadWindow{}, u.windowCount+1
 	return u.pipeline.submit(
-		func(ctx context.Context) error { return u.saveBatch(ctx, submitted) },
-		func() error { return u.reportBatch(submitted) })
+		func(ctx context.Context) error { return u.saveWindow(ctx, submitted) },
+		func() error { return u.reportWindow(submitted) })
 }
 
 // flush returns nil once every record so far is saved.
 func (u *uploader) flush() error {
 	err := u.submitPending()
 	if err = cmp.Or(u.pipeline.wait(), err); err == nil {
-		u.pipeline = newPipeline(u.ctx)
+		u.pipeline = newPipeline(u.ctx, maxConcurrentWindows)
 	}
 	return cmp.Or(err, u.getQuotaRefusal(), u.describeFailures(u.firstFailure))
 }
 
-// markSaved sets wasSaved for the records that are saved. In a large network, asking for a small record costs as much as
+// markSaved sets wasSaved for those of the ascending uploads that are saved. In a large network, asking for a small record costs as much as
 // uploading it, so it asks for the large records and a sample of the small ones, and for the rest only if one of those is saved.
-func (u *uploader) markSaved(ctx context.Context, current batch) error {
-	var sampledKeys, remainingKeys []record.Key
-	for _, key := range slices.SortedFunc(maps.Keys(current.uploads), record.Key.Compare) {
-		// The lowest keys are a uniform sample.
-		if len(sampledKeys) < sampleCount || len(current.uploads[key].Data) > maxSampledBytes {
-			sampledKeys = append(sampledKeys, key)
+func (u *uploader) markSaved(ctx context.Context, uploads []*upload) error {
+	var sampled, remaining []*upload
+	stride := (len(uploads) + sampleCount - 1) / sampleCount
+	for index, item := range uploads {
+		if index%stride == 0 || len(item.Data) > maxSampledBytes {
+			sampled = append(sampled, item)
 		} else {
-			remainingKeys = append(remainingKeys, key)
+			remaining = append(remaining, item)
 		}
 	}
-	for _, keys := range [][]record.Key{sampledKeys, remainingKeys} {
-		if len(keys) == 0 {
-			break
-		}
-		isSaved, err := u.gateway.ConfirmSaved(ctx, keys)
-		if !slices.Contains(isSaved, true) {
-			return err
-		}
-		for index, key := range keys {
-			current.uploads[key].wasSaved = isSaved[index]
+	err := runBatches(ctx, u.batchSlots, sampled, u.confirmBatch)
+	if err == nil && slices.ContainsFunc(sampled, func(item *upload) bool { return item.wasSaved }) {
+		err = runBatches(ctx, u.batchSlots, remaining, u.confirmBatch)
+	}
+	return err
+}
+
+// confirmBatch leaves wasSaved unset after a refusal, so that the records are sent again.
+func (u *uploader) confirmBatch(ctx context.Context, items []*upload) error {
+	keys := make([]record.Key, len(items))
+	for index, item := range items {
+		keys[index] = item.Key
+	}
+	isSaved, err := u.gateway.ConfirmSaved(ctx, keys)
+	if isRequestFailure(err) || isRouteRefused(err) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("check for saved records: %w", err)
+	}
+	for index, item := range items {
+		if item.wasSaved = isSaved[index]; item.wasSaved {
+			u.countSkipped(item.Record)
 		}
 	}
 	return nil
 }
 
-func (u *uploader) saveBatch(ctx context.Context, current batch) error {
+func (u *uploader) saveWindow(ctx context.Context, window uploadWindow) error {
+	uploads := slices.SortedFunc(maps.Values(window.uploads), func(a, b *upload) int { return a.Key.Compare(b.Key) })
 	if !u.options.Force {
-		// After a refusal, the records are sent again.
-		if err := u.markSaved(ctx, current); err != nil && !isRequestFailure(err) && !isRouteRefused(err) {
-			return fmt.Errorf("check for saved records: %w", err)
+		if err := u.markSaved(ctx, uploads); err != nil {
+			return err
 		}
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, items := range u.planRequests(current) {
+	for _, items := range u.planRequests(uploads) {
 		slotCount := int64(min(u.options.Parallelism, max((len(items)+1)/2, len(items[0].Data)/slotBytes)))
 		if err := u.slots.Acquire(groupContext, slotCount); err != nil {
 			return cmp.Or(group.Wait(), err)
@@ -196,14 +209,12 @@ func (u *uploader) saveBatch(ctx context.Context, current batch) error {
 }
 
 // planRequests returns the records of each request for what is not saved yet. Two combined records share a slot, so two requests overlap.
-func (u *uploader) planRequests(current batch) (requests [][]*upload) {
+func (u *uploader) planRequests(uploads []*upload) (requests [][]*upload) {
 	var combined []*upload
 	combinedBytes := 0
-	for _, item := range current.uploads {
+	for _, item := range uploads {
 		switch {
 		case item.wasSaved:
-			u.skippedCount.Add(1)
-			u.progress.advance(len(item.Data))
 		case len(item.Data) > maxCombinedRecordSize || u.isBatchRouteRefused.Load():
 			requests = append(requests, []*upload{item})
 		default:
@@ -246,6 +257,11 @@ func (u *uploader) saveRecords(ctx context.Context, items []*upload) error {
 	return group.Wait()
 }
 
+func (u *uploader) countSkipped(item record.Record) {
+	u.progress.advance(len(item.Data))
+	u.skippedCount.Add(1)
+}
+
 func (u *uploader) countUpload(item *upload) {
 	u.progress.advance(len(item.Data))
 	u.uploadedCount.Add(1)
@@ -280,9 +296,9 @@ func isRequestFailure(err error) bool {
 	return isResponse && !errors.Is(err, client.ErrQuotaExceeded) && !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, statusErr.StatusCode)
 }
 
-func (u *uploader) reportBatch(current batch) error {
-	for _, entry := range current.entries {
-		switch item := current.uploads[entry.Key]; {
+func (u *uploader) reportWindow(window uploadWindow) error {
+	for _, entry := range window.entries {
+		switch item := window.uploads[entry.Key]; {
 		case item == nil || item.err == nil:
 			if err := u.reportSaved(entry); err != nil {
 				return err
