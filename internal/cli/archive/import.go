@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/ipfs/go-cid"
@@ -53,13 +52,22 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	hiddenCount, firstHiddenPath := 0, ""
 	outputs := statOutputs(console.Stdout, console.Stderr, options.Manifest)
 	roots, err := importInput(ctx, path, options.IsCAR, tree.Importer{
-		Store:      func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
-		BeforeRoot: uploader.flush,
-		SkipEntry: func(path string, entry fs.DirEntry) bool {
-			if options.SkipHidden && strings.HasPrefix(filepath.Base(path), ".") {
-				hiddenCount, firstHiddenPath = hiddenCount+1, cmp.Or(firstHiddenPath, path)
-				return true
+		Store: func(id cid.Cid, item record.Record) error {
+			if options.Manifest == nil && uploader.isSaved[item.Key] { // No output has the block's name.
+				uploader.countSkipped(item)
+				return ctx.Err()
 			}
+			return uploader.add(id.String(), item)
+		},
+		BeforeRoot: uploader.flush,
+		SkipName: func(path, name string) bool {
+			isHidden := options.SkipHidden && strings.HasPrefix(name, ".")
+			if isHidden {
+				hiddenCount, firstHiddenPath = hiddenCount+1, cmp.Or(firstHiddenPath, path)
+			}
+			return isHidden
+		},
+		SkipFile: func(path string, entry fs.DirEntry) bool {
 			reason := findSkipReason(entry, outputs, options.SkipSpecial)
 			if reason != "" {
 				progress.printMessage("skipped: %q: %s", path, reason)

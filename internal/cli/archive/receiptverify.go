@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -251,9 +250,8 @@ func (v *verifiedReceipt) findBlock(id cid.Cid) (verifiedRecord, error) {
 // computeLocalCID returns the CID that Import gives path with ImportOptions.SkipSpecial.
 func computeLocalCID(ctx context.Context, path string, skipsHidden bool, skippedFiles ...fs.FileInfo) (cid.Cid, error) {
 	return tree.Importer{
-		Store: func(cid.Cid, record.Record) error { return ctx.Err() },
-		SkipEntry: func(path string, entry fs.DirEntry) bool {
-			return skipsHidden && strings.HasPrefix(filepath.Base(path), ".") || findSkipReason(entry, skippedFiles, true) != ""
-		},
+		Store:    func(cid.Cid, record.Record) error { return ctx.Err() },
+		SkipName: func(_, name string) bool { return skipsHidden && strings.HasPrefix(name, ".") },
+		SkipFile: func(_ string, entry fs.DirEntry) bool { return findSkipReason(entry, skippedFiles, true) != "" },
 	}.Import(ctx, path)
 }

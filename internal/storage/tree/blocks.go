@@ -52,12 +52,12 @@ func ParsePath(path string) (cid.Cid, []string, error) {
 }
 
 // ExtractKey returns the key of the record that holds the block with id.
-func ExtractKey(id cid.Cid) (record.Key, error) {
-	hash, err := multihash.Decode(id.Hash())
-	if err != nil || hash.Code != multihash.SHA2_256 || hash.Length != record.KeySize {
-		return record.Key{}, fmt.Errorf("%w: CID %s does not use a full SHA-256 digest", ErrInvalid, id)
+func ExtractKey(id cid.Cid) (key record.Key, err error) {
+	if prefix := id.Prefix(); !id.Defined() || prefix.MhType != multihash.SHA2_256 || prefix.MhLength != record.KeySize {
+		return key, fmt.Errorf("%w: CID %s does not use a full SHA-256 digest", ErrInvalid, id)
 	}
-	return record.Key(hash.Digest), nil
+	copy(key[:], id.KeyString()[id.ByteLen()-record.KeySize:]) // Every CID ends with its digest.
+	return key, nil
 }
 
 // getInlineBlock returns the block that id contains, if it uses the identity hash. Such a block is no record.

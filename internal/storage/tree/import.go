@@ -7,11 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
-	"strings"
-	"syscall"
 
-	chunker "github.com/ipfs/boxo/chunker"
 	"github.com/ipfs/boxo/ipld/merkledag"
 	"github.com/ipfs/boxo/ipld/unixfs"
 	"github.com/ipfs/boxo/ipld/unixfs/hamt"
@@ -34,31 +30,34 @@ const (
 // maxDepth bounds the nesting of directories, in Import so that Export accepts whatever it stores.
 const maxDepth = 256
 
-// A directory's entries are read ahead in readAheadCount concurrent groups of readGroupCount.
-const readAheadCount, readGroupCount = 8, 16
-
 // Importer converts files and directories to records.
 type Importer struct {
 	// Store receives every block, children before their parent, and may receive a block twice. It may keep the bytes.
 	Store func(cid.Cid, record.Record) error
 	// BeforeRoot, unless nil, is called before Store receives the root block, and after it has received all others.
 	BeforeRoot func() error
-	// SkipEntry, unless nil, reports whether to leave out the directory entry at path.
-	SkipEntry func(path string, entry fs.DirEntry) bool
+	// SkipName, unless nil, reports whether to leave out the directory entry at path, and all below it. Its calls overlap those of the other functions.
+	SkipName func(path, name string) bool
+	// SkipFile, unless nil, reports whether to leave out the entry at path, which is no directory.
+	SkipFile func(path string, entry fs.DirEntry) bool
 }
 
 // Import stores the file or directory at path and returns its CID. It follows a symbolic link only at path itself.
-// It holds one chunk, 128 small files, and the entries of the directories on the current path, in memory.
+// It holds 8 chunks, about 600 small files, and the entries of the directories on the current path, in memory.
 func (i Importer) Import(ctx context.Context, path string) (cid.Cid, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return cid.Undef, err
 	}
-	entryType := info.Mode().Type()
-	if !info.IsDir() {
-		entryType = 0 // A pipe that the caller names is read like a regular file.
-	}
-	return i.importRootLast(func(delayed Importer) (ipld.Node, error) { return delayed.importEntry(ctx, path, entryType, 0) })
+	return i.importRootLast(func(delayed Importer) (ipld.Node, error) {
+		service := &blockService{store: delayed.Store}
+		if !info.IsDir() { // A pipe that the caller names is read like a regular file.
+			return importFile(service, path)
+		}
+		ctx, stopScanner := context.WithCancel(ctx)
+		defer stopScanner()
+		return i.importDirectory(ctx, service, startScanner(ctx, path, i.SkipName))
+	})
 }
 
 // ImportStream stores content as one file and returns its CID.
@@ -100,17 +99,19 @@ func (i Importer) startRoot() error {
 	return i.BeforeRoot()
 }
 
-func (i Importer) importEntry(ctx context.Context, path string, entryType fs.FileMode, depth int) (ipld.Node, error) {
-	service := &blockService{store: i.Store}
-	switch entryType {
-	case 0:
-		return importFile(service, path)
-	case fs.ModeDir:
-		return i.importDirectory(ctx, service, path, depth)
-	case fs.ModeSymlink:
-		return importSymlink(ctx, service, path)
+func (i Importer) importEntry(ctx context.Context, service *blockService, entries *scanner, entry scannedEntry) (ipld.Node, error) {
+	if entry.node != nil {
+		return entry.node, service.Add(ctx, entry.node)
 	}
-	return nil, fmt.Errorf("%q has mode %v, expected a regular file, a directory or a symbolic link", path, entryType)
+	switch entry.Type() {
+	case 0:
+		return importFile(service, entry.path)
+	case fs.ModeDir:
+		return i.importDirectory(ctx, service, entries)
+	case fs.ModeSymlink:
+		return importSymlink(ctx, service, entry.path)
+	}
+	return nil, fmt.Errorf("%q has mode %v, expected a regular file, a directory or a symbolic link", entry.path, entry.Type())
 }
 
 func importFile(service *blockService, path string) (ipld.Node, error) {
@@ -122,38 +123,10 @@ func importFile(service *blockService, path string) (ipld.Node, error) {
 	return importContent(service, file)
 }
 
-// preparedEntry is a directory entry whose Info may need no system call. node is the one block of a small file, or nil.
-type preparedEntry struct {
-	fs.DirEntry
-	node ipld.Node
-}
-
-// readSmallFile reads the entry at path if it is a regular file of at most SmallBlockBytes. importEntry reports any error.
-func readSmallFile(path string, entry fs.DirEntry) preparedEntry {
-	prepared := preparedEntry{DirEntry: entry}
-	if !entry.Type().IsRegular() {
-		return prepared
-	}
-	// The flag has no effect on a regular file, and saves the system calls with which os would set and clear it.
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return prepared
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() || info.Size() > SmallBlockBytes {
-		return prepared
-	}
-	data := make([]byte, info.Size()+1) // The size is only a hint, because a file may grow.
-	if count, err := io.ReadFull(file, data); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return preparedEntry{fs.FileInfoToDirEntry(info), merkledag.NewRawNode(data[:count])}
-	}
-	return prepared
-}
-
 func importContent(service *blockService, content io.Reader) (ipld.Node, error) {
-	parameters := helpers.DagBuilderParams{Dagserv: service, Maxlinks: fileLinkCount, RawLeaves: true, CidBuilder: merkledag.V1CidPrefix()}
-	builder, err := parameters.New(chunker.NewSizeSplitter(content, ChunkBytes))
+	chunks := newChunkHasher(content)
+	parameters := helpers.DagBuilderParams{Dagserv: service, Maxlinks: fileLinkCount, RawLeaves: true, CidBuilder: chunkCIDBuilder{merkledag.V1CidPrefix(), chunks}}
+	builder, err := parameters.New(chunks)
 	if err != nil {
 		return nil, err
 	}
@@ -176,56 +149,29 @@ func importSymlink(ctx context.Context, service *blockService, path string) (ipl
 	return node, service.Add(ctx, node)
 }
 
-func (i Importer) importDirectory(ctx context.Context, service *blockService, path string, depth int) (ipld.Node, error) {
-	entries, err := os.ReadDir(path)
-	if err != nil {
-		return nil, err
-	}
-	// filepath.Join would resolve a ".." in path lexically, which is wrong after a symbolic link.
-	prefix := strings.TrimSuffix(path, "/") + "/"
-	links := make([]*ipld.Link, 0, len(entries))
-	err = visitInOrder(slices.Collect(slices.Chunk(entries, readGroupCount)), readAheadCount, func(group []fs.DirEntry) (prepared []preparedEntry) {
-		for _, entry := range group {
-			prepared = append(prepared, readSmallFile(prefix+entry.Name(), entry))
+// importDirectory takes entries up to the end of the current directory.
+func (i Importer) importDirectory(ctx context.Context, service *blockService, entries *scanner) (ipld.Node, error) {
+	var links []*ipld.Link
+	for {
+		entry := entries.takeEntry()
+		switch {
+		case entry.err != nil:
+			return nil, entry.err
+		case entry.DirEntry == nil:
+			return buildDirectory(ctx, service, links)
+		case !entry.IsDir() && i.SkipFile != nil && i.SkipFile(entry.path, entry.DirEntry):
+			continue
 		}
-		return prepared
-	}, func(_ []fs.DirEntry, group []preparedEntry) error {
-		for _, entry := range group {
-			if i.SkipEntry != nil && i.SkipEntry(prefix+entry.Name(), entry) {
-				continue
-			}
-			link, err := i.importChild(ctx, service, prefix+entry.Name(), entry, depth+1)
-			if err != nil {
-				return err
-			}
-			links = append(links, link)
+		node, err := i.importEntry(ctx, service, entries, entry)
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+		link, err := ipld.MakeLink(node)
+		if err != nil {
+			return nil, err
+		}
+		link.Name, links = entry.Name(), append(links, link)
 	}
-	return buildDirectory(ctx, service, links)
-}
-
-func (i Importer) importChild(ctx context.Context, service *blockService, path string, entry preparedEntry, depth int) (link *ipld.Link, err error) {
-	node := entry.node
-	switch {
-	case depth > maxDepth:
-		err = fmt.Errorf("%q is nested deeper than the limit of %d directories", path, maxDepth)
-	case node != nil:
-		err = service.Add(ctx, node)
-	default:
-		node, err = i.importEntry(ctx, path, entry.Type(), depth)
-	}
-	if err == nil {
-		link, err = ipld.MakeLink(node)
-	}
-	if err != nil {
-		return nil, err
-	}
-	link.Name = entry.Name()
-	return link, nil
 }
 
 // buildDirectory stores the blocks of a directory with links. boxo's Directory gives the same ones, but searches all links at each addition.

@@ -48,10 +48,8 @@ func (s memoryStore) fetch(_ context.Context, key record.Key) ([]byte, error) {
 }
 
 func (s memoryStore) importPath(t *testing.T, path string, includeHidden bool) cid.Cid {
-	isSkipped := func(path string, _ fs.DirEntry) bool {
-		return !includeHidden && strings.HasPrefix(filepath.Base(path), ".")
-	}
-	return must(Importer{Store: s.store, SkipEntry: isSkipped}.Import(t.Context(), path))
+	isSkipped := func(_, name string) bool { return !includeHidden && strings.HasPrefix(name, ".") }
+	return must(Importer{Store: s.store, SkipName: isSkipped}.Import(t.Context(), path))
 }
 
 func (s memoryStore) export(t *testing.T, root cid.Cid, outputPath string) error {
