@@ -194,7 +194,7 @@ func readItems(ctx context.Context, gateway *client.Client, source string, visit
 		}
 		root = entry.CID
 	}
-	return tree.WalkBlocks(ctx, gateway.Get, root, label, func(blocks tree.Blocks) error { return visit(&checkItem{Blocks: blocks, key: blocks.Keys[0]}) })
+	return newSource(gateway).WalkBlocks(ctx, root, label, func(blocks tree.Blocks) error { return visit(&checkItem{Blocks: blocks, key: blocks.Keys[0]}) })
 }
 
 // Check prints the number of freshly proved copies of each entry of source, in order. source is a manifest's path, "CID" or "CID/PATH".

@@ -116,7 +116,7 @@ func readParentKeys(ctx context.Context, gateway *client.Client, source string, 
 		return nil, err
 	}
 	isSaved := map[record.Key]bool{}
-	return isSaved, tree.WalkBlocks(ctx, gateway.Get, parent.CID, trimSource(source), func(blocks tree.Blocks) error {
+	return isSaved, newSource(gateway).WalkBlocks(ctx, parent.CID, trimSource(source), func(blocks tree.Blocks) error {
 		if blocks.Err != nil {
 			if ctx.Err() == nil {
 				progress.printMessage("--parent: %q is unreadable, so its blocks do not count as saved: %v", blocks.Path, blocks.Err)

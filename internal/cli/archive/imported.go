@@ -72,7 +72,7 @@ func (t *importedTree) listBlockKeys(ctx context.Context, name string, checksum 
 		return nil, err
 	}
 	var keys []client.Key
-	err = tree.WalkBlocks(ctx, t.fetch, file.CID, name, func(blocks tree.Blocks) error {
+	err = tree.Source{Fetch: t.fetch}.WalkBlocks(ctx, file.CID, name, func(blocks tree.Blocks) error {
 		keys = blocks.Keys
 		return blocks.Err
 	})

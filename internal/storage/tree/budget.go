@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"iter"
 
 	"github.com/ipfs/go-cid"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,8 +13,8 @@ import (
 const (
 	// decodedLinkBytes is the memory of a link beyond its encoded bytes: in its decoded block, and in a directory's list.
 	decodedLinkBytes = 320
-	// The numbers of PBNode.Data and PBNode.Links in dag-pb.
-	dataFieldNumber, linksFieldNumber = 1, 2
+	// The numbers of PBNode.Data, PBNode.Links and PBLink.Hash in dag-pb.
+	dataFieldNumber, linksFieldNumber, hashFieldNumber = 1, 2, 1
 )
 
 // The limits of Source.FetchSmall, which together bound its memory.
@@ -66,12 +67,8 @@ func (s Source) fetchSmall(ctx context.Context, id cid.Cid) ([]byte, bool) {
 // estimateDecodedBytes returns the memory that decoding the block takes, or 0 for a block without links, which takes about its own size.
 func estimateDecodedBytes(id cid.Cid, block []byte) int {
 	linkCount := 0
-	for remainder := block; id.Type() == cid.DagProtobuf; {
-		number, _, length := protowire.ConsumeField(remainder)
-		if length < 0 { // The end of the block, or the defect at which the decoder stops too.
-			break
-		}
-		if remainder = remainder[length:]; number == linksFieldNumber {
+	if id.Type() == cid.DagProtobuf {
+		for range iterateProtobufFields(block, linksFieldNumber) {
 			linkCount++
 		}
 	}
@@ -83,16 +80,28 @@ func estimateDecodedBytes(id cid.Cid, block []byte) int {
 
 // findProtobufData returns the field Data of a dag-pb block without decoding its links, or nil.
 func findProtobufData(block []byte) []byte {
-	for {
-		number, fieldType, length := protowire.ConsumeField(block)
-		if length < 0 {
-			return nil
+	for data := range iterateProtobufFields(block, dataFieldNumber) {
+		return data
+	}
+	return nil
+}
+
+// iterateProtobufFields yields the bytes of each field of message that has fieldNumber. It stops at a defect, as the decoder does.
+func iterateProtobufFields(message []byte, fieldNumber protowire.Number) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for remainder := message; ; {
+			number, fieldType, length := protowire.ConsumeField(remainder)
+			if length < 0 {
+				return
+			}
+			if number == fieldNumber && fieldType == protowire.BytesType {
+				_, _, tagLength := protowire.ConsumeTag(remainder)
+				if value, _ := protowire.ConsumeBytes(remainder[tagLength:]); !yield(value) {
+					return
+				}
+			}
+			remainder = remainder[length:]
 		}
-		if number == dataFieldNumber && fieldType == protowire.BytesType {
-			data, _ := protowire.ConsumeBytes(block[protowire.SizeTag(number):])
-			return data
-		}
-		block = block[length:]
 	}
 }
 

@@ -22,6 +22,11 @@ type ListedEntry struct {
 
 // ListEntries visits the entries of a directory in ascending order of name and, if isRecursive, those below each. It fetches no raw block.
 func (e Entry) ListEntries(ctx context.Context, isRecursive bool, visit func(ListedEntry) error, onFailure FailureHandler) error {
+	if isRecursive {
+		var stop func()
+		e.source, stop = e.source.startPrefetcher(ctx, e.node.RawData())
+		defer stop()
+	}
 	return e.listBelow(ctx, "", isRecursive, 0, visit, onFailure)
 }
 
@@ -39,8 +44,9 @@ func (e Entry) listBelow(
 		entry Entry
 		err   error
 	}
-	return visitInOrder(links, walkAheadCount, func(link Link) resolved {
-		if link.CID.Type() == cid.Raw && link.Size > 0 { // Some programs leave every size at zero.
+	isDescribed := func(link Link) bool { return link.CID.Type() == cid.Raw && link.Size > 0 } // Some programs leave every size at zero.
+	return visitInOrderUnless(isDescribed, links, walkAheadCount, func(link Link) resolved {
+		if isDescribed(link) {
 			return resolved{entry: Entry{CID: link.CID, Kind: KindFile, Size: int64(link.Size)}}
 		}
 		entry, err := e.source.Resolve(ctx, link.CID)

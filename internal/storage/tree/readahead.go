@@ -3,17 +3,31 @@ package tree
 // visitInOrder calls visit with each of items and the result of prepare for it, in order, until visit fails.
 // prepare runs concurrently for up to aheadCount items, and may outlast an error.
 func visitInOrder[Item, Result any](items []Item, aheadCount int, prepare func(Item) Result, visit func(Item, Result) error) error {
+	return visitInOrderUnless(func(Item) bool { return false }, items, aheadCount, prepare, visit)
+}
+
+// visitInOrderUnless is visitInOrder, except that an item for which isImmediate is true needs no goroutine, because prepare does not block.
+func visitInOrderUnless[Item, Result any](
+	isImmediate func(Item) bool, items []Item, aheadCount int, prepare func(Item) Result, visit func(Item, Result) error,
+) error {
 	results := make([]chan Result, min(aheadCount, len(items)))
 	start := func(index int) {
-		result := make(chan Result, 1)
-		results[index%len(results)] = result
-		go func() { result <- prepare(items[index]) }()
+		if results[index%len(results)] = nil; !isImmediate(items[index]) {
+			result := make(chan Result, 1)
+			results[index%len(results)] = result
+			go func() { result <- prepare(items[index]) }()
+		}
 	}
 	for index := range results {
 		start(index)
 	}
 	for index, item := range items {
-		result := <-results[index%len(results)]
+		var result Result
+		if prepared := results[index%len(results)]; prepared != nil {
+			result = <-prepared
+		} else {
+			result = prepare(item)
+		}
 		if next := index + len(results); next < len(items) {
 			start(next)
 		}

@@ -24,8 +24,10 @@ type Blocks struct {
 
 // WalkBlocks visits the entry id, which is labelled path, and every entry below it, in ascending order of name, except one without any record.
 // It reads only blocks that can have links, and continues after an entry that is unreadable.
-func WalkBlocks(ctx context.Context, fetch Fetch, id cid.Cid, path string, visit func(Blocks) error) error {
-	return walkEntry(ctx, fetch, collectBlocks(ctx, fetch, id, path), 0, visit)
+func (s Source) WalkBlocks(ctx context.Context, id cid.Cid, path string, visit func(Blocks) error) error {
+	s, stop := s.startPrefetcher(ctx, nil)
+	defer stop()
+	return walkEntry(ctx, s.Fetch, collectBlocks(ctx, s.Fetch, id, path), 0, visit)
 }
 
 // collectedEntry has the blocks of an entry and, for a directory, its links.
@@ -55,7 +57,7 @@ func walkEntry(ctx context.Context, fetch Fetch, entry collectedEntry, depth int
 	case entry.Err != nil:
 		return fmt.Errorf("%q: %w", entry.Path, entry.Err)
 	}
-	return visitInOrder(entry.links, walkAheadCount,
+	return visitInOrderUnless(func(link Link) bool { return link.CID.Type() == cid.Raw }, entry.links, walkAheadCount,
 		func(link Link) collectedEntry { return collectBlocks(ctx, fetch, link.CID, entry.Path+"/"+link.Name) },
 		func(_ Link, child collectedEntry) error { return walkEntry(ctx, fetch, child, depth+1, visit) })
 }
