@@ -22,18 +22,23 @@ const (
 	MaxBatchBytes = api.MaxWriteBatchBytes
 )
 
-type (
-	// PutOutcome has the Result of one record of a batch, or its Err.
-	PutOutcome = api.WriteOutcome
-	// GetOutcome has the Data of one record of a batch, or its Err.
-	GetOutcome = api.ReadOutcome
-)
+// PutOutcome has the Key of one record of a batch. The record is saved if Err is nil.
+type PutOutcome struct {
+	Key Key
+	Err error
+}
+
+// GetOutcome has the Data of one record of a batch, or its Err.
+type GetOutcome = api.ReadOutcome
 
 // PutBatch is Put for up to MaxBatchCount records of up to MaxBatchRecordSize, in one request. It returns an outcome for each, in order.
 // WithRetries repeats a request that fails as a whole, but not a single record that fails.
 func (c *Client) PutBatch(ctx context.Context, records [][]byte) ([]PutOutcome, error) {
-	var body []byte
-	keys := make([]Key, len(records))
+	bodySize := 0
+	for _, data := range records {
+		bodySize += schema.FrameHeaderSize + len(data)
+	}
+	body, keys := make([]byte, 0, bodySize), make([]Key, len(records))
 	for index, data := range records {
 		keys[index] = ComputeKey(data)
 		body = schema.AppendFrame(body, schema.Frame{Key: keys[index], Payload: data})
@@ -47,9 +52,7 @@ func (c *Client) PutBatch(ctx context.Context, records [][]byte) ([]PutOutcome, 
 	}
 	outcomes := make([]PutOutcome, len(keys))
 	for index, result := range response.Results {
-		if result.Status == http.StatusCreated {
-			outcomes[index].Result = WriteResult{Key: result.Key, Size: result.Size, Replicas: result.Replicas}
-		} else {
+		if outcomes[index].Key = result.Key; result.Status != http.StatusCreated {
 			outcomes[index].Err = &StatusError{StatusCode: result.Status, Message: result.Message, cause: causeByCode[result.Code]}
 		}
 	}

@@ -64,7 +64,7 @@ func TestSmallFilesShareRequestsUnlessTheGatewayLacksBatches(t *testing.T) {
 		f := newFixture(t)
 		writeFile("manifest", writeNumberedFiles(fileCount))
 		getCount := f.countRequests(t, refusedPaths...)
-		must(0, Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: UploadOptions{Parallelism: DefaultParallelism}}))
+		must(0, Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: UploadOptions{Parallelism: MaxParallelism}}))
 		must(0, Export(t.Context(), f.gateway, Console{Stdout: &bytes.Buffer{}, Stderr: &f.stderr}, f.stdout.String(), "exported"))
 		must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
 		for index := range fileCount {

@@ -218,7 +218,7 @@ func (u *uploader) planRequests(uploads []*upload) (requests [][]*upload) {
 		case len(item.Data) > maxCombinedRecordSize || u.isBatchRouteRefused.Load():
 			requests = append(requests, []*upload{item})
 		default:
-			if len(combined) > 0 && (len(combined) >= u.options.Parallelism || combinedBytes+len(item.Data) > maxCombinedBytes) {
+			if len(combined) > 0 && (len(combined) >= min(u.options.Parallelism, maxBatchCount) || combinedBytes+len(item.Data) > maxCombinedBytes) {
 				requests, combined, combinedBytes = append(requests, combined), nil, 0
 			}
 			combined, combinedBytes = append(combined, item), combinedBytes+len(item.Data)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
@@ -59,14 +58,13 @@ type BatchWriteResponse struct {
 	Results []BatchWriteResult `json:"results"`
 }
 
-// BatchWriteResult has Replicas if the record is saved. Otherwise it has the HTTP status and the error of a single upload.
+// BatchWriteResult has the HTTP status and the error of a single upload. It omits the replicas, which would be half as large as a record of 1 KB.
 type BatchWriteResult struct {
-	Key      record.Key           `json:"key"`
-	Size     int                  `json:"size"`
-	Replicas []placement.Position `json:"replicas,omitempty"`
-	Status   int                  `json:"status"`
-	Code     Code                 `json:"code,omitempty"`
-	Message  string               `json:"error,omitempty"`
+	Key     record.Key `json:"key"`
+	Size    int        `json:"size"`
+	Status  int        `json:"status"`
+	Code    Code       `json:"code,omitempty"`
+	Message string     `json:"error,omitempty"`
 }
 
 // BatchError is the payload of a Frame with IsError.

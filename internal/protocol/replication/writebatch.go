@@ -32,7 +32,8 @@ const (
 // batchedWrite is one distinct record of a batch.
 type batchedWrite struct {
 	record.Record
-	group placement.Group
+	group   placement.Group
+	groupID placement.GroupID
 	// requiredCount is zero for a record that takes no part in the attempt.
 	requiredCount int
 	replicas      []placement.Position
@@ -171,7 +172,7 @@ func (s *Service) chooseBatchReceivers(view *membership.View, write *batchedWrit
 	askedCount := quorum.GroupSize
 	if write.pendingCount = 0; write.group == nil {
 		write.group, write.requiredCount = view.Ring.FindGroup(write.Key), view.Revocations.FindHolders(write.Key).GetWriteQuorum()
-		if write.unasked = write.group; isConfirmation {
+		if write.groupID, write.unasked = write.group.ComputeID(), write.group; isConfirmation {
 			ranked, _ := s.rankMembers(view.GetMembers(write.group))
 			write.unasked, askedCount = nil, write.requiredCount
 			for _, member := range ranked {
@@ -203,7 +204,7 @@ func (writes batchedWrites) buildRequest(isConfirmation bool) transport.Message 
 	header, contents := wire.WriteBatch{IsConfirmation: isConfirmation}, make([][]byte, len(writes))
 	for index, write := range writes {
 		header.Entries = append(header.Entries, record.Entry{Key: write.Key, Size: uint32(len(write.Data))})
-		header.Groups, contents[index] = append(header.Groups, write.group.ComputeID()), write.Data
+		header.Groups, contents[index] = append(header.Groups, write.groupID), write.Data
 	}
 	request := wire.Encode(wire.MethodWriteBatch, &header)
 	request.Body = slices.Concat(contents...)

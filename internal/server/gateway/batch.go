@@ -32,9 +32,7 @@ func (g *Gateway) writeBatch(w http.ResponseWriter, r *http.Request) error {
 		response := schema.BatchWriteResponse{Results: make([]schema.BatchWriteResult, len(items))}
 		for index, outcome := range g.saveRecords(r, items) {
 			result := schema.BatchWriteResult{Key: items[index].Key, Size: len(items[index].Data), Status: http.StatusCreated}
-			if outcome.Err == nil {
-				result.Replicas = outcome.Result.Replicas
-			} else {
+			if outcome.Err != nil {
 				failure := g.describeBatchError(outcome.Err)
 				result.Status, result.Code, result.Message = failure.Status, failure.Code, failure.Message
 			}

@@ -30,7 +30,7 @@ func TestBatchHasAResultForEachRecord(t *testing.T) {
 	defer server.Close()
 	connection := must(client.New(server.URL))
 	for index, outcome := range must(connection.PutBatch(t.Context(), records)) {
-		if expected := []error{nil, nil, client.ErrGroupFull}[index]; !errors.Is(outcome.Err, expected) || (expected == nil) != (len(outcome.Result.Replicas) > 0) {
+		if expected := []error{nil, nil, client.ErrGroupFull}[index]; !errors.Is(outcome.Err, expected) || outcome.Key != keys[index] {
 			t.Errorf("write %d returned %+v, expected the error %v", index, outcome, expected)
 		}
 	}

@@ -81,7 +81,6 @@ paths:
                         key: *hex
                         size: {type: integer}
                         status: {type: integer, description: The status of a single upload.}
-                        replicas: {type: array, items: *hex}
                         code: {type: string}
                         error: {type: string}
         default: *error
