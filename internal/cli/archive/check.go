@@ -126,33 +126,21 @@ func readManifest(path string, visit func(manifest.Entry) error) error {
 	return manifest.ReadFile(path, visit)
 }
 
-// checkItems sets the checks of items. It asks for each distinct key once, in key order.
+// checkItems sets the checks of items.
 func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) error {
 	var keys []client.Key
 	for _, item := range items {
 		keys = append(keys, item.Keys...)
 	}
-	slices.SortFunc(keys, client.Key.Compare)
-	keys = slices.Compact(keys)
-	checks := make([]client.CopyCheck, len(keys))
-	findIndex := func(key client.Key) int {
-		index, _ := slices.BinarySearchFunc(keys, key, client.Key.Compare)
-		return index
-	}
-	err := runBatches(ctx, checker.batchSlots, keys, func(ctx context.Context, batch []client.Key) error {
-		batchChecks, err := checker.checkCopies(ctx, batch)
-		copy(checks[findIndex(batch[0]):], batchChecks)
-		checker.progress.advance(len(batchChecks))
-		return err
+	checks, err := requestInKeyOrder(ctx, checker.batchSlots, keys, func(ctx context.Context, batch []client.Key) ([]client.CopyCheck, error) {
+		defer checker.progress.advance(len(batch))
+		return checker.checkCopies(ctx, batch)
 	})
 	if err != nil {
 		return err
 	}
 	for _, item := range items {
-		item.checks = make([]client.CopyCheck, len(item.Keys))
-		for index, key := range item.Keys {
-			item.checks[index] = checks[findIndex(key)]
-		}
+		item.checks, checks = checks[:len(item.Keys)], checks[len(item.Keys):]
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
@@ -89,8 +90,9 @@ func writeReceipt(ctx context.Context, gateway *client.Client, console Console, 
 		_ = os.Remove(path) // createFileAt reports a file that remains.
 	}
 	writer := &receiptWriter{
-		gateway: gateway, pipeline: newPipeline(ctx, maxConcurrentBatches), hasCertificate: map[client.Position]bool{},
-		progress: startProgress(console, "receipt", false, func() int64 { return -1 }),
+		gateway: gateway, pipeline: newPipeline(ctx, maxConcurrentWindows), batchSlots: semaphore.NewWeighted(maxConcurrentBatches),
+		hasCertificate: map[client.Position]bool{},
+		progress:       startProgress(console, "receipt", false, func() int64 { return -1 }),
 	}
 	err := createFileAt(path, func(output io.Writer) error {
 		writer.encoder = json.NewEncoder(output)
@@ -109,14 +111,17 @@ func writeReceipt(ctx context.Context, gateway *client.Client, console Console, 
 	return err
 }
 
-// receiptWriter writes one document for each batch of records.
+// receiptWriter writes the records in the order of their addition, in documents of receipt.MaxKeyCount.
 type receiptWriter struct {
-	gateway  *client.Client
-	progress *progress
-	pipeline *pipeline
+	gateway    *client.Client
+	progress   *progress
+	pipeline   *pipeline
+	batchSlots *semaphore.Weighted
 	// root goes into the next document.
-	root    string
-	pending []receipt.Record
+	root string
+	// pending is the current window, whose blocks have pendingBytes.
+	pending                   []receipt.Record
+	pendingBytes, windowCount int
 
 	// Only the pipeline's report step uses the fields below.
 	encoder        *json.Encoder
@@ -129,7 +134,8 @@ func (w *receiptWriter) addEntry(entry manifest.Entry) error {
 }
 
 func (w *receiptWriter) addRecord(item receipt.Record) error {
-	if w.pending = append(w.pending, item); len(w.pending) < receipt.MaxKeyCount {
+	w.pending, w.pendingBytes = append(w.pending, item), w.pendingBytes+len(item.Block)
+	if len(w.pending) < getWindowKeyCount(w.windowCount) && w.pendingBytes < maxWindowBytes {
 		return nil
 	}
 	return w.submitPending()
@@ -189,28 +195,47 @@ func (w *receiptWriter) submitPending() error {
 	if len(records) == 0 {
 		return nil
 	}
-	w.pending, w.root = nil, ""
-	var document client.Receipt
+	w.pending, w.pendingBytes, w.root, w.windowCount = nil, 0, "", w.windowCount+1
+	var signed []client.Receipt
 	return w.pipeline.submit(func(ctx context.Context) (err error) {
 		keys := make([]client.Key, len(records))
 		for index := range records {
 			keys[index] = records[index].Key
 		}
-		document, err = w.gateway.GetReceipt(ctx, keys...)
+		signed, err = requestInKeyOrder(ctx, w.batchSlots, keys, w.requestSignatures)
 		return err
-	}, func() error {
-		for index := range records {
-			document.Records[index].Name, document.Records[index].Block = records[index].Name, records[index].Block
+	}, func() error { return w.writeDocuments(root, records, signed) })
+}
+
+// requestSignatures returns, for each of keys, a document with that one record and the certificates of the whole response.
+func (w *receiptWriter) requestSignatures(ctx context.Context, keys []client.Key) ([]client.Receipt, error) {
+	document, err := w.gateway.GetReceipt(ctx, keys...)
+	signed := slices.Repeat([]client.Receipt{document}, len(document.Records))
+	for index := range signed {
+		signed[index].Records = document.Records[index : index+1]
+	}
+	w.progress.advance(len(signed))
+	return signed, err
+}
+
+// writeDocuments writes records with the signatures in signed, which is parallel to them.
+func (w *receiptWriter) writeDocuments(root string, records []receipt.Record, signed []client.Receipt) error {
+	for first := 0; first < len(records); first, root = first+receipt.MaxKeyCount, "" {
+		document := client.Receipt{Version: signed[first].Version, Network: signed[first].Network, Root: root, Certificates: []identity.Certificate{}}
+		for index := first; index < min(first+receipt.MaxKeyCount, len(records)); index++ {
+			item := signed[index].Records[0]
+			item.Name, item.Block = records[index].Name, records[index].Block
+			document.Records = append(document.Records, item)
+			for _, certificate := range signed[index].Certificates {
+				if !w.hasCertificate[certificate.Position] {
+					w.hasCertificate[certificate.Position], document.Certificates = true, append(document.Certificates, certificate)
+				}
+			}
 		}
-		document.Root = root
-		document.Certificates = slices.DeleteFunc(document.Certificates, func(certificate identity.Certificate) bool {
-			return w.hasCertificate[certificate.Position]
-		})
-		for _, certificate := range document.Certificates {
-			w.hasCertificate[certificate.Position] = true
+		w.recordCount += len(document.Records)
+		if err := w.encoder.Encode(document); err != nil {
+			return err
 		}
-		w.recordCount += len(records)
-		w.progress.advance(len(records))
-		return w.encoder.Encode(document)
-	})
+	}
+	return nil
 }

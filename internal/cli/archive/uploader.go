@@ -28,9 +28,8 @@ const (
 	// MaxParallelism is the limit of UploadOptions.Parallelism.
 	MaxParallelism = 1024
 
-	// A window also ends once it has maxWindowBytes to send, or at maxEntryCount entries.
-	maxWindowBytes = 32 << 20
-	maxEntryCount  = 2 * maxWindowKeyCount
+	// A window also ends at maxEntryCount entries, which include the repeated and the saved ones.
+	maxEntryCount = 2 * maxWindowKeyCount
 	// markSaved samples sampleCount of a window's records of at most maxSampledBytes.
 	sampleCount     = 16
 	maxSampledBytes = 64 << 10
@@ -160,23 +159,27 @@ func (u *uploader) markSaved(ctx context.Context, uploads []*upload) error {
 			remaining = append(remaining, item)
 		}
 	}
-	err := runBatches(ctx, u.batchSlots, sampled, u.confirmBatch)
+	err := u.confirmUploads(ctx, sampled)
 	if err == nil && slices.ContainsFunc(sampled, func(item *upload) bool { return item.wasSaved }) {
-		err = runBatches(ctx, u.batchSlots, remaining, u.confirmBatch)
+		err = u.confirmUploads(ctx, remaining)
 	}
 	return err
 }
 
-// confirmBatch leaves wasSaved unset after a refusal, so that the records are sent again.
-func (u *uploader) confirmBatch(ctx context.Context, items []*upload) error {
+// confirmUploads leaves wasSaved unset after a refusal, so that those records are sent again.
+func (u *uploader) confirmUploads(ctx context.Context, items []*upload) error {
 	keys := make([]record.Key, len(items))
 	for index, item := range items {
 		keys[index] = item.Key
 	}
-	isSaved, err := u.gateway.ConfirmSaved(ctx, keys)
-	if isRequestFailure(err) || isRouteRefused(err) {
-		return nil
-	} else if err != nil {
+	isSaved, err := requestInKeyOrder(ctx, u.batchSlots, keys, func(ctx context.Context, batch []client.Key) ([]bool, error) {
+		isSaved, err := u.gateway.ConfirmSaved(ctx, batch)
+		if isRequestFailure(err) || isRouteRefused(err) {
+			return nil, nil
+		}
+		return isSaved, err
+	})
+	if err != nil {
 		return fmt.Errorf("check for saved records: %w", err)
 	}
 	for index, item := range items {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// The first window has maxBatchCount keys, so that the first results are early. Each later one has twice as many, up to maxWindowKeyCount.
 	maxWindowKeyCount = 128 * maxBatchCount
+	// A window also ends once it holds maxWindowBytes of records.
+	maxWindowBytes = 32 << 20
 	// maxConcurrentWindows bounds a command's memory.
 	maxConcurrentWindows = 2
 
@@ -29,20 +32,34 @@ func getWindowKeyCount(windowIndex int) int {
 	return min(maxBatchCount<<min(windowIndex, 16), maxWindowKeyCount)
 }
 
-// runBatches calls send for each run of maxBatchCount items, concurrently and with one of batchSlots each. The first error stops it.
-func runBatches[Item any](ctx context.Context, batchSlots *semaphore.Weighted, items []Item, send func(context.Context, []Item) error) error {
+// requestInKeyOrder returns the result of request for each of keys. request gets distinct, ascending keys, and returns one result for each, or none for zero values.
+func requestInKeyOrder[Result any](
+	ctx context.Context, batchSlots *semaphore.Weighted, keys []client.Key, request func(context.Context, []client.Key) ([]Result, error),
+) ([]Result, error) {
+	sortedKeys := slices.Compact(slices.SortedFunc(slices.Values(keys), client.Key.Compare))
+	sortedResults := make([]Result, len(sortedKeys))
+	findIndex := func(key client.Key) int {
+		index, _ := slices.BinarySearchFunc(sortedKeys, key, client.Key.Compare)
+		return index
+	}
 	group, groupContext := errgroup.WithContext(ctx)
-	for batch := range slices.Chunk(items, maxBatchCount) {
+	for batch := range slices.Chunk(sortedKeys, maxBatchCount) {
 		if batchSlots.Acquire(groupContext, 1) != nil {
 			break
 		}
 		group.Go(func() error {
 			defer batchSlots.Release(1)
-			return send(groupContext, batch)
+			results, err := request(groupContext, batch)
+			copy(sortedResults[findIndex(batch[0]):], results)
+			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
+		return nil, err
 	}
-	return context.Cause(ctx)
+	results := make([]Result, len(keys))
+	for index, key := range keys {
+		results[index] = sortedResults[findIndex(key)]
+	}
+	return results, nil
 }

@@ -80,7 +80,11 @@ func (s Source) fetchBlock(ctx context.Context, id cid.Cid) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := s.Fetch(ctx, key)
+	fetch := s.Fetch
+	if id.Type() == cid.DagProtobuf {
+		fetch = s.fetchProtobuf
+	}
+	data, err := fetch(ctx, key)
 	if err != nil {
 		return nil, fmt.Errorf("read block %s: %w", id, err)
 	}

@@ -13,8 +13,8 @@ import (
 const (
 	// decodedLinkBytes is the memory of a link beyond its encoded bytes: in its decoded block, and in a directory's list.
 	decodedLinkBytes = 320
-	// The numbers of PBNode.Data, PBNode.Links and PBLink.Hash in dag-pb.
-	dataFieldNumber, linksFieldNumber, hashFieldNumber = 1, 2, 1
+	// The numbers of PBNode.Data, PBNode.Links, PBLink.Hash and PBLink.Name in dag-pb.
+	dataFieldNumber, linksFieldNumber, hashFieldNumber, nameFieldNumber = 1, 2, 1, 2
 )
 
 // The limits of Source.FetchSmall, which together bound its memory.
@@ -39,6 +39,8 @@ type Source struct {
 	// Budget may be nil. Resolve releases what it reserves. What an open File or a list of links holds is the caller's to release.
 	Budget Budget
 
+	// prefetcher, unless nil, replaces Fetch for dag-pb blocks.
+	prefetcher *prefetcher
 	// observeBlock, unless nil, receives each block that Resolve reads. Its error ends the read.
 	observeBlock func(cid.Cid, []byte) error
 }
@@ -79,9 +81,11 @@ func estimateDecodedBytes(id cid.Cid, block []byte) int {
 }
 
 // findProtobufData returns the field Data of a dag-pb block without decoding its links, or nil.
-func findProtobufData(block []byte) []byte {
-	for data := range iterateProtobufFields(block, dataFieldNumber) {
-		return data
+func findProtobufData(block []byte) []byte { return findProtobufField(block, dataFieldNumber) }
+
+func findProtobufField(message []byte, fieldNumber protowire.Number) []byte {
+	for value := range iterateProtobufFields(message, fieldNumber) {
+		return value
 	}
 	return nil
 }

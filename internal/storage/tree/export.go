@@ -82,6 +82,9 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 		return 0, err
 	}
 	slotCount := int64(min(max(options.DescriptorCount/6, 1), exportConcurrency)) // Opening a file also opens its directory.
+	source, stopPrefetcher := entry.source.startPrefetcher(ctx, entry.node, true)
+	defer stopPrefetcher()
+	entry.source = source
 	x := &exporter{
 		source: entry.source, output: output, progress: options.Progress, onFailure: options.HandleFailure,
 		slots:      semaphore.NewWeighted(slotCount - 1),

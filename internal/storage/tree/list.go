@@ -22,11 +22,9 @@ type ListedEntry struct {
 
 // ListEntries visits the entries of a directory in ascending order of name and, if isRecursive, those below each. It fetches no raw block.
 func (e Entry) ListEntries(ctx context.Context, isRecursive bool, visit func(ListedEntry) error, onFailure FailureHandler) error {
-	if isRecursive {
-		var stop func()
-		e.source, stop = e.source.startPrefetcher(ctx, e.node.RawData())
-		defer stop()
-	}
+	source, stop := e.source.startPrefetcher(ctx, e.node, isRecursive)
+	defer stop()
+	e.source = source
 	return e.listBelow(ctx, "", isRecursive, 0, visit, onFailure)
 }
 

@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/ipfs/boxo/ipld/unixfs"
 	"github.com/ipfs/go-cid"
+	ipld "github.com/ipfs/go-ipld-format"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
@@ -14,11 +16,16 @@ import (
 // A prefetcher has up to prefetchConcurrency reads in progress, and starts none while it holds maxPrefetchedBytes.
 const prefetchConcurrency, maxPrefetchedBytes = 256, 64 << 20
 
+// shardIndexLength is the length of the name of a link to a shard, with shardLinkCount links in each.
+const shardIndexLength = 2
+
 // prefetcher reads the dag-pb blocks below those that a walk has fetched, ahead of it and in batches. Otherwise each directory would take a round trip.
 // It never fails: the walk fetches a block itself if the prefetcher lacks it.
 type prefetcher struct {
 	ctx    context.Context
 	source Source
+	// isRecursive is false for a walk over the root blocks of one directory's entries.
+	isRecursive bool
 
 	mutex sync.Mutex // Protects the fields below, and those of their blocks.
 	// blockByKey has the blocks that the walk has not taken, and queue those whose read has not started.
@@ -31,6 +38,8 @@ type prefetchedBlock struct {
 	key record.Key
 	// order has the index of each link from the root, so that it sorts depth first.
 	order string
+	// isLast is true if the walk does not follow the block's links.
+	isLast bool
 	// isDone is nil until the read starts. data is nil after a failure.
 	isDone chan struct{}
 	data   []byte
@@ -38,24 +47,29 @@ type prefetchedBlock struct {
 
 func (b *prefetchedBlock) getCost() int { return minBlockCost + len(b.order) + len(b.data) }
 
-// startPrefetcher returns s with a Fetch for a depth-first walk over every dag-pb block below rootBlock, or below the first that it fetches.
-func (s Source) startPrefetcher(ctx context.Context, rootBlock []byte) (_ Source, stop func()) {
+// startPrefetcher returns s with a prefetcher for a depth-first walk below root or, if that is nil, below the first block that the walk fetches.
+func (s Source) startPrefetcher(ctx context.Context, root ipld.Node, isRecursive bool) (_ Source, stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	if s.FetchSmall != nil {
-		p := &prefetcher{ctx: ctx, source: s, blockByKey: map[record.Key]*prefetchedBlock{}}
-		p.addChildren("", rootBlock)
-		s.Fetch = p.fetch
+		s.prefetcher = &prefetcher{ctx: ctx, source: s, isRecursive: isRecursive, blockByKey: map[record.Key]*prefetchedBlock{}}
+		if root != nil && root.Cid().Type() == cid.DagProtobuf {
+			s.prefetcher.addChildren(&prefetchedBlock{}, root.RawData())
+		}
 	}
 	return s, stop
 }
 
-func (p *prefetcher) fetch(ctx context.Context, key record.Key) ([]byte, error) {
-	block := p.takeBlock(key)
+// fetchProtobuf is Fetch for a dag-pb block.
+func (s Source) fetchProtobuf(ctx context.Context, key record.Key) ([]byte, error) {
+	if s.prefetcher == nil {
+		return s.Fetch(ctx, key)
+	}
+	block := s.prefetcher.takeBlock(key)
 	if block.data != nil {
 		return block.data, nil
 	}
-	data, err := p.source.Fetch(ctx, key)
-	p.addChildren(block.order, data)
+	data, err := s.Fetch(ctx, key)
+	s.prefetcher.addChildren(block, data)
 	return data, err
 }
 
@@ -65,7 +79,7 @@ func (p *prefetcher) takeBlock(key record.Key) *prefetchedBlock {
 	defer p.mutex.Unlock()
 	block := p.blockByKey[key]
 	if delete(p.blockByKey, key); block == nil {
-		return &prefetchedBlock{}
+		return &prefetchedBlock{isLast: !p.isRecursive}
 	}
 	if block.isDone != nil {
 		p.mutex.Unlock()
@@ -77,18 +91,39 @@ func (p *prefetcher) takeBlock(key record.Key) *prefetchedBlock {
 	return block
 }
 
-// addChildren queues the dag-pb blocks that data, the block at order, links to.
-func (p *prefetcher) addChildren(order string, data []byte) {
-	keys := listProtobufChildren(data)
+// addChildren queues the dag-pb blocks that parent, whose content is data, links to.
+func (p *prefetcher) addChildren(parent *prefetchedBlock, data []byte) {
+	children := p.listChildren(parent, data)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for index, key := range keys {
-		if p.blockByKey[key] == nil && len(p.queue) < maxPrefetchedBytes/(minBlockCost+len(order)) {
-			p.blockByKey[key] = &prefetchedBlock{key: key, order: string(binary.BigEndian.AppendUint32([]byte(order), uint32(index)))}
-			heap.Push(&p.queue, p.blockByKey[key])
+	for _, child := range children {
+		if p.blockByKey[child.key] == nil && len(p.queue)*child.getCost() < maxPrefetchedBytes {
+			p.blockByKey[child.key] = child
+			heap.Push(&p.queue, child)
 		}
 	}
 	p.startReads()
+}
+
+// listChildren scans data up to its first defect, because decoding it would take most of the walk's time once more.
+func (p *prefetcher) listChildren(parent *prefetchedBlock, data []byte) (children []*prefetchedBlock) {
+	if parent.isLast {
+		return nil
+	}
+	metadata, err := unixfs.FSNodeFromBytes(findProtobufData(data))
+	isShard := err == nil && metadata.Type() == unixfs.THAMTShard
+	for link := range iterateProtobufFields(data, linksFieldNumber) {
+		id, err := cid.Cast(findProtobufField(link, hashFieldNumber))
+		if err != nil || id.Type() != cid.DagProtobuf {
+			continue
+		}
+		if key, err := ExtractKey(id); err == nil {
+			leadsToShard := isShard && len(findProtobufField(link, nameFieldNumber)) == shardIndexLength
+			order := binary.BigEndian.AppendUint32([]byte(parent.order), uint32(len(children)))
+			children = append(children, &prefetchedBlock{key: key, order: string(order), isLast: !p.isRecursive && !leadsToShard})
+		}
+	}
+	return children
 }
 
 // startReads needs the mutex.
@@ -110,21 +145,7 @@ func (p *prefetcher) readBlock(block *prefetchedBlock) {
 	}
 	p.activeCount, p.heldBytes = p.activeCount-1, p.heldBytes+block.getCost()
 	p.mutex.Unlock()
-	p.addChildren(block.order, block.data)
-}
-
-// listProtobufChildren returns the keys of the dag-pb blocks that block links to, up to its first defect, without decoding the rest.
-func listProtobufChildren(block []byte) (keys []record.Key) {
-	for link := range iterateProtobufFields(block, linksFieldNumber) {
-		for hash := range iterateProtobufFields(link, hashFieldNumber) {
-			if id, err := cid.Cast(hash); err == nil && id.Type() == cid.DagProtobuf {
-				if key, err := ExtractKey(id); err == nil {
-					keys = append(keys, key)
-				}
-			}
-		}
-	}
-	return keys
+	p.addChildren(block, block.data)
 }
 
 // prefetchQueue implements heap.Interface.

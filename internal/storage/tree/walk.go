@@ -25,9 +25,9 @@ type Blocks struct {
 // WalkBlocks visits the entry id, which is labelled path, and every entry below it, in ascending order of name, except one without any record.
 // It reads only blocks that can have links, and continues after an entry that is unreadable.
 func (s Source) WalkBlocks(ctx context.Context, id cid.Cid, path string, visit func(Blocks) error) error {
-	s, stop := s.startPrefetcher(ctx, nil)
+	s, stop := s.startPrefetcher(ctx, nil, true)
 	defer stop()
-	return walkEntry(ctx, s.Fetch, collectBlocks(ctx, s.Fetch, id, path), 0, visit)
+	return walkEntry(ctx, s.fetchProtobuf, collectBlocks(ctx, s.fetchProtobuf, id, path), 0, visit)
 }
 
 // collectedEntry has the blocks of an entry and, for a directory, its links.
