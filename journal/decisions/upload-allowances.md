@@ -56,11 +56,28 @@ restarted, no method stored any more.
 
 An announcement takes 480,000 requests, 12 for each member. An honest allowance of 10 GB causes 42,000 in the whole network.
 
-## Open
+## Repairs
 
-A member can list records in its own ranges, which its neighbours then fetch. A fetch could be sampled like a push, but
-refusing one would leave a comparison unfinished, and the record may be the last copy of a saved one.
-`TestKnownBugRepairSpreadsAModifiedNodesRecords` shows it. Sampling without refusing would at least name the member.
+A member can list records in its own ranges, which its neighbours then fetch. Refusing a fetch would leave a comparison unfinished, and the record may be the last copy of a saved one.
+
+| Option | Verdict |
+| --- | --- |
+| Sample a fetch like a push, and announce | An honest holder of last copies, or of others' failed uploads, would lose its own uploads for a day. |
+| Bound the fetch by the others' summaries | Each repair would wait for two more replies. |
+| Sample after the fetch | Neighbours that fetch at the same time vouch for each other. |
+| **Sample before the fetch, and compare a sole source last** | Chosen. |
+
+A neighbour samples what a limited member lists, once for each 1/(8 × rings) of its allowance, and asks the group, usually one member. If nobody else has the record, the lister is a **sole source** for a day, at that neighbour alone.
+It is then postponed by the rule that a full node already had: a comparison skips it only once it has every saved record from the others. So a wrong verdict refuses no repair, and needs no signature or panel.
+A fetched record must not exceed its listed size, which decides the chance of a sample. A join of 1.1 TB from members with 10 GB on 32 rings costs about 28,000 small requests, by calculation. Unlimited listers cost none.
+
+| The modified node | Before | After |
+| --- | --- | --- |
+| Lists 12 allowances among 13 simulated nodes | One neighbour fetches over 10 | At most 2 in all, in 10 seeds of each of 4 scripts |
+| Lists one record at a time to 384 neighbours, with 10 GB | No limit | 1.46 allowances |
+
+With the worst method above, that is about 6 allowances. **What remains:** a cell that needs the node's report, because fewer than 3 other complete members answer within 0.5 s or the nearby members are asked, fetches all that it lists there.
+No rule can refuse that and repair every last copy. `TestLastCopyOnASoleSourceIsRepaired` requires it. Each restart of a neighbour costs 1/256 of an allowance more.
 
 ## Steps of metering at dea3615
 

@@ -9,6 +9,15 @@ func init() {
 	falseSamples := detectByTest("protocol/metering", "TestFalseSamplesNeedFourReporters")
 	quorum := detectByTest("protocol/metering", "TestAnnouncementNeedsOverAThirdOfThePanel")
 	registerMutations("allowance", []mutation{
+		{"a list is not sampled", detectByTest("testing/sim", "TestRepairDoesNotSpreadAModifiedNodesRecords/at once"), []edit{
+			{"protocol/replication/reconcile.go", "addSource = c.addSampledSource", ""},
+		}},
+		{"a list understates sizes", detectByTest("testing/sim", "TestRepairDoesNotSpreadAModifiedNodesRecords/understated sizes"), []edit{
+			{"protocol/replication/intake.go", "len(item.Data) > int(entries[index].Size)", "index < 0"},
+		}},
+		{"a sole source is never compared", detectByTest("testing/sim", "TestLastCopyOnASoleSourceIsRepaired"), []edit{
+			{"protocol/replication/fetch.go", "isSampling := f.isSampling", "isSampling := true"},
+		}},
 		{"count is not saved", restarts, []edit{{entry, "if changedBytes == 0 {", "if true {"}}},
 		{"stored record is charged", restarts, []edit{{entry, "!isStored[item.Key] && ", "isStored != nil && "}}},
 		{"restarted holder forgets announcements", modified, []edit{{holder, "h.excesses.fetchOnce()", ""}}},

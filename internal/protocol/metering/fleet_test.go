@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -200,6 +201,39 @@ func TestAnnouncementNeedsOverAThirdOfThePanel(t *testing.T) {
 		sched.Sleep(runtime, allowance.Period)
 		if _, isValid := f.nodes[1].Holder.config.verifyExcess(&wire.Excess{Uploader: victim, Verdicts: valid}); isValid {
 			t.Error("verdicts are valid after a period")
+		}
+	})
+}
+
+// On 32 rings a member has 384 neighbors. It lists one record at a time to each, which is the most that it can have fetched.
+func TestListingsOfAModifiedNodeStayWithinThreeAllowances(t *testing.T) {
+	t.Parallel()
+	const ringCount, neighborCount, recordSize = 32, 384, 100_000
+	runFleet(t, max(*memberCount, neighborCount+quorum.GroupSize), func(f *fleet, runtime sched.Runtime) {
+		f.networkFile.RingCount = ringCount
+		var fetchedBytes int64
+		for index, neighbor := range f.nodes[1:][:neighborCount] {
+			group := f.members[index+2:][:quorum.GroupSize-2]
+			runInProcess(runtime, neighbor, func() {
+				repaired := record.Entry{Key: f.drawKey(), Size: uint32(f.allowanceBytes / 64)} // It is always sampled.
+				f.byPosition[group[len(group)-1].Position()].sizes[repaired.Key] = record.MaxSize
+				if neighbor.Listings.SampleEntries(f.members[0], []record.Entry{repaired}, group); neighbor.Listings.IsSoleSource(f.members[0]) {
+					t.Error("a record that another member has makes its lister a sole source")
+				}
+				for range f.allowanceBytes / recordSize {
+					if neighbor.Listings.SampleEntries(f.members[0], []record.Entry{{Key: f.drawKey(), Size: recordSize}}, group); neighbor.Listings.IsSoleSource(f.members[0]) {
+						break
+					}
+					fetchedBytes += recordSize
+				}
+			})
+		}
+		allowanceCount := float64(fetchedBytes) / float64(f.allowanceBytes)
+		if t.Logf("the neighbors fetched %.2f allowances", allowanceCount); allowanceCount > 3 {
+			t.Error("expected at most 3 allowances")
+		}
+		if sched.Sleep(runtime, allowance.Period); f.nodes[neighborCount].Listings.IsSoleSource(f.members[0]) {
+			t.Error("the member is still a sole source a period later")
 		}
 	})
 }

@@ -4,6 +4,8 @@
 // sample its new records and report them to its panel, which announces an excess to every member. Those then refuse the
 // node's new records for a period. The package has no task of its own, and sends nothing for a member without an allowance.
 //
+// Listings limits the records that such a node has its neighbors fetch.
+//
 // Samples and announcements are only in memory. A push of a record that no nearby member has counts as an upload, and
 // the pusher keeps the records that are refused.
 package metering
@@ -97,6 +99,7 @@ func isLimited(member *identity.Member) bool { return member.Certificate.GetUplo
 type Service struct {
 	Entry    *Entry
 	Holder   *Holder
+	Listings *Listings
 	panel    *panel
 	excesses *excessTable
 }
@@ -106,7 +109,8 @@ func New(config Config) *Service {
 	excesses := newExcessTable(&config)
 	return &Service{
 		Entry: newEntry(&config, excesses), Holder: newHolder(&config, excesses),
-		panel: &panel{config: &config, excesses: excesses, subjects: map[placement.Position]*subject{}}, excesses: excesses,
+		Listings: &Listings{config: &config, expiries: map[placement.Position]sched.Instant{}},
+		panel:    &panel{config: &config, excesses: excesses, subjects: map[placement.Position]*subject{}}, excesses: excesses,
 	}
 }
 

@@ -38,8 +38,10 @@ type fetcher struct {
 	// preferred, if not nil, is asked before the lister.
 	preferred *identity.Member
 	// rank is that of the next jobs.
-	rank  int
-	tasks *sched.TaskGroup
+	rank int
+	// isSampling makes the next jobs fail for a sole source.
+	isSampling bool
+	tasks      *sched.TaskGroup
 
 	queued      []record.Entry
 	queuedBytes int
@@ -133,7 +135,12 @@ func (f *fetcher) flush(lister *identity.Member) {
 			}
 		},
 	}
+	isSampling := f.isSampling
 	f.tasks.Go(func() {
+		if isSampling && !f.admitEntries(lister, entries) {
+			f.applyResult(bulk.Result{IsFailed: true}, wire.StatusOK)
+			return
+		}
 		result, status := s.downloadEntries(job, f.isRetained)
 		if f.applyResult(result, status); status != wire.StatusFull {
 			return

@@ -58,8 +58,9 @@ func (i *intake) storeBatch(batch transport.Message, entries []record.Entry) bul
 		return bulk.BatchMalformed
 	}
 	records = slices.DeleteFunc(records, func(item record.Record) bool {
-		_, isRequested := record.SearchEntries(entries, item.Key)
-		return !isRequested
+		// The listed size has decided the reservation, and the chance of a sample.
+		index, isRequested := record.SearchEntries(entries, item.Key)
+		return !isRequested || len(item.Data) > int(entries[index].Size)
 	})
 	for len(records) > 0 {
 		count := 0

@@ -247,6 +247,10 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 		}
 		c.asked, pending = append(c.asked, unasked...), append(pending, unasked...)
 	}
+	addSource := c.addSource
+	if mayPostpone != nil {
+		addSource = c.addSampledSource
+	}
 	askAll := func() {
 		c.sample = nil
 		sendQueries(members)
@@ -284,7 +288,7 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 		pending = slices.DeleteFunc(pending, func(member *identity.Member) bool { return member == result.member })
 		if mayPostpone != nil && mayPostpone(result) {
 			c.postponeMember(result)
-		} else if c.addSource(result) && !c.hasAskedNearby && outcome != voting.OutcomeComplete { // The nearby members matter only all together.
+		} else if addSource(result) && !c.hasAskedNearby && outcome != voting.OutcomeComplete { // The nearby members matter only all together.
 			outcome = c.evaluateOutcome()
 		}
 	}

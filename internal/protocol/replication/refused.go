@@ -12,10 +12,12 @@ import (
 // At most quorum.MaxMissing complete members lack a saved record, so a complete node has every saved one once it has the records of that many others.
 
 // mayPostpone reports whether the comparison of the cell with a member can wait for the other replies: the node has no room for uploads
-// of the size of that member's excess.
+// of the size of that member's excess, or that is a sole source.
 func (c *comparison) mayPostpone(result sourceAnswer) bool {
 	s := c.service
-	if result.answer == nil || c.isCopy {
+	if c.isFromSoleSource(result) {
+		return true
+	} else if result.answer == nil || c.isCopy {
 		return false
 	}
 	remote, local := result.answer.Parts[0], s.summarizeCell(c.cell.Range)

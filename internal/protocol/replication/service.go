@@ -62,6 +62,7 @@ type Config struct {
 	VerifyCoverage func(record.Range) cellreport.CoverageList
 	// SignOrigin is metering.Entry.SignOrigin.
 	SignOrigin func(key record.Key, forwarders []*identity.Member) *wire.Origin
+	Listings   ListingSampler
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node.
 	CheckReachable func() error
 	// IsTooSmall reports that the capacity cannot hold the share of the certificate. A joining node then takes over nothing.

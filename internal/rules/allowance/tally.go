@@ -25,6 +25,12 @@ func ComputeSampleBytes(allowanceBytes, chargeBytes int64) int64 {
 	return max(allowanceBytes/samplesPerAllowance, chargeBytes)
 }
 
+// ComputeListingSampleBytes is ComputeSampleBytes for the records that a neighbor fetches in repairs. It is also the expected
+// size of those that only their lister has, until one is sampled. With 12 neighbors on each ring, that is 1.5 allowances in all.
+func ComputeListingSampleBytes(allowanceBytes int64, ringCount int, chargeBytes int64) int64 {
+	return max(allowanceBytes/int64(8*ringCount), chargeBytes)
+}
+
 // Sample is a new record that one holder has reported.
 type Sample struct {
 	Reporter  placement.Position

@@ -167,7 +167,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
 		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
 		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes, VerifyCoverage: checkpoints.VerifyCoverage,
-		SignOrigin: n.metering.Entry.SignOrigin,
+		SignOrigin: n.metering.Entry.SignOrigin, Listings: n.metering.Listings,
 	})
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,

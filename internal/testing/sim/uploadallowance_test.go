@@ -105,19 +105,90 @@ func findRequest(requests []transport.Message, item record.Record) int {
 	return slices.IndexFunc(requests, func(request transport.Message) bool { return slices.Equal(request.Body, item.Data) })
 }
 
-// A repair cannot tell a modified node's own records from the last copies of saved ones.
-func TestKnownBugRepairSpreadsAModifiedNodesRecords(t *testing.T) {
-	runKnownBug(t, "repair spreads uncharged records", guardMemberCount, func(f *guardFixture) error {
-		modified, neighbor := f.joinWithAllowance(placement.Position(f.saved.Key)), f.nearest[1]
-		countBefore := neighbor.run.node.GetStatus().RecordCount
-		for range 12 * allowedRecordCount {
-			f.callHandler(modified, modified, f.buildWriteBatch(f.createRecordInGroup().Record))
-		}
+// storeAndHint has modified put recordCount records into its own store, and ask the others of the group to compare.
+func (f *guardFixture) storeAndHint(modified *member, recordCount int) (records []*trackedRecord) {
+	for range recordCount {
+		records = append(records, f.createRecordInGroup())
+		f.callHandler(modified, modified, f.buildWriteBatch(records[len(records)-1].Record))
+	}
+	for _, neighbor := range f.getGroup()[1:] {
 		f.callHandler(modified, neighbor, wire.Encode(wire.MethodHintRepair, &record.RangeSet{record.FullRange}))
-		f.sleep(settleDuration)
-		if neighbor.run.node.GetStatus().RecordCount-countBefore > 10*allowedRecordCount {
-			return errors.New("a neighbor has fetched over 10 allowances")
+	}
+	f.sleep(settleDuration)
+	return records
+}
+
+func (f *guardFixture) requireNoSpread(records []*trackedRecord) {
+	spread := slices.DeleteFunc(slices.Clone(records), func(item *trackedRecord) bool { return len(f.listHolders(item.Key)) == 1 })
+	f.require(len(spread) <= 2*allowedRecordCount, "the neighbors have fetched %d of %d records, with an allowance of %d", len(spread), len(records), allowedRecordCount)
+}
+
+func TestRepairDoesNotSpreadAModifiedNodesRecords(t *testing.T) {
+	t.Parallel()
+	const recordCount = 12 * allowedRecordCount
+	for name, script := range map[string]func(*guardFixture, *member) []*trackedRecord{
+		"at once": func(f *guardFixture, modified *member) []*trackedRecord { return f.storeAndHint(modified, recordCount) },
+		"one at a time": func(f *guardFixture, modified *member) (records []*trackedRecord) {
+			for range recordCount / 3 {
+				records = append(records, f.storeAndHint(modified, 1)...)
+			}
+			return records
+		},
+		"understated sizes": func(f *guardFixture, modified *member) []*trackedRecord {
+			f.addFilter(wire.MethodList, func(packet *simnet.Packet, sender, _ *member) {
+				if page, err := wire.Decode[wire.ListReply](packet.Message); packet.Request != nil && sender == modified && err == nil {
+					for index := range page.Entries {
+						page.Entries[index].Size = 1
+					}
+					packet.Message = wire.Encode(wire.StatusOK, page)
+				}
+			})
+			f.addFilter(wire.MethodFetch, func(packet *simnet.Packet, _, receiver *member) {
+				if request, err := wire.Decode[wire.Fetch](packet.Message); packet.Request == nil && receiver == modified && err == nil {
+					request.MaxBytes, request.MaxInlineBytes = record.MaxSize, record.MaxSize
+					packet.Message = wire.Encode(wire.MethodFetch, request)
+				}
+			})
+			f.addFilter(wire.MethodFindCopies, func(packet *simnet.Packet, _, _ *member) { // As if no entry had been sampled.
+				if packet.Request != nil {
+					keys, _ := wire.Decode[wire.KeyList](packet.Request.Message)
+					packet.Message = wire.Encode(wire.StatusOK, new(slices.Repeat([]wire.CopySource{{IsStored: true}}, len(*keys))))
+				}
+			})
+			return f.storeAndHint(modified, recordCount)
+		},
+		"a restart and a join": func(f *guardFixture, modified *member) []*trackedRecord {
+			records := f.storeAndHint(modified, recordCount)
+			f.stopNode(f.nearest[1], true)
+			f.restartAfter(0, f.nearest[1])
+			newcomer := f.joinAtKey()
+			f.require(f.waitUntil(time.Minute, time.Second, func() bool { return newcomer.isVoting() && f.nearest[2].isVoting() }), "%v does not vote", newcomer)
+			return records
+		},
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			f.requireNoSpread(script(f, f.joinWithAllowance(placement.Position(f.saved.Key))))
+		})
+	}
+}
+
+// The other 4 holders lose their disks, and the 2 members that have missed the write are complete.
+func TestLastCopyOnASoleSourceIsRepaired(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		limited := f.joinWithAllowance(placement.Position(f.saved.Key))
+		f.requireNoSpread(f.storeAndHint(limited, 3*allowedRecordCount))
+		skipped, wiped, tracked := f.nearest[1:3], f.nearest[3:groupSize], f.createRecordInGroup()
+		f.separateMembers([]int{skipped[0].index, skipped[1].index})
+		f.callThrough(wiped[0], f.writeRecord, tracked)
+		for _, m := range wiped {
+			f.wipeDisk(m)
 		}
-		return nil
+		f.require(tracked.savedAt != 0 && slices.Equal(f.listHolders(tracked.Key), []*member{limited}), "the record is on %v, expected %v", f.listHolders(tracked.Key), limited)
+		f.removeFilters()
+		f.restartAfter(0, wiped...)
+		isRepaired := f.waitUntil(f.networkFile.DepartureTimeout(), 100*time.Millisecond, func() bool { return len(f.listHolders(tracked.Key)) >= writeQuorum })
+		f.require(isRepaired, "the record is only on %v", f.listHolders(tracked.Key))
+		f.checkConvergence()
 	})
 }
