@@ -19,5 +19,6 @@ That also replaces the rule of the previous paragraph. The tests are `TestUnansw
 
 The first version measured for ever after all members had begun to leave and canceled, because the groups were empty. One of 300 seeds found that. A group of under 3 now counts as answered: `TestMembersJoinAgainAfterAllHaveBegunToLeave`.
 
-**Open: an early false size.** If the other two answers are over 0.5 s later, the first decides, so one member's false size gives the "too small" alarm, until a later measurement has none.
-The median piece had prevented that. `TestKnownBugEarlyFalseSizeDelaysAJoin` is expected to fail.
+**An early false size.** If the other two answers were over 0.5 s later, the first decided, so one member's false size gave the "too small" alarm, until a later measurement had none.
+Without a standard capacity, a piece now needs 2 answers, and the 0.5 s start at the second. With one, the size only plans the steps, and nothing changes.
+The cost is up to 20 s for a piece of which 2 of the 3 asked members are silent. `TestFalseSizesDelayNoJoin` has the honest answers up to 3 s late.

@@ -6,6 +6,7 @@ func init() {
 		{"canceled leaver must fit its whole share", detectByTest("testing/sim", "TestFullMembersBecomeActiveAfterCanceledLeaves"), []edit{{"protocol/replication/joinfit.go", "!j.mayJoinFull()", "(self.Incarnation == 0 || !j.mayJoinFull())"}}},
 		{"join copies before its share is measured", detectByTest("testing/sim", "TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured"), []edit{{"protocol/replication/joinfit.go", "len(j.measuring) > 0 {", "len(j.measuring) > 0 {\nreturn true"}}},
 		{"unanswered measurement admits a small newcomer", detectByTest("testing/sim", "TestUnansweredMeasurementAdmitsNoSmallNewcomer"), []edit{{"protocol/replication/joinfit.go", "if !isKnown {", "if !isKnown && false {"}}},
+		{"the first answer decides the share", detectByTest("testing/sim", "TestFalseSizesDelayNoJoin"), []edit{{"protocol/replication/join.go", "minAnswerCount = 2", "minAnswerCount = 1"}}},
 		{"one member decides the share", detectByTest("protocol/replication", "TestOneFalseSizeDoesNotInflateTheShare"), []edit{{"protocol/replication/joinfit.go", "(len(answers)-1)/2", "len(answers)-1"}}},
 	})
 }

@@ -280,8 +280,11 @@ func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.
 	}
 	var answers []wire.Summary
 	size, isDecided, event, timeout := wire.Summary{}, false, pieceUnanswered, sched.Forever
+	minAnswerCount := 1
 	if len(members) < quorum.Intersecting { // So short a group may never answer, and the copy then relies on the nearby members.
 		event = pieceMeasured
+	} else if s.Network.StandardCapacityBytes == 0 { // The sizes decide whether the node joins, which no single member may.
+		minAnswerCount = 2
 	}
 	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount && !isDecided; receivedCount++ {
 		result, ok := results.Pop(timeout)
@@ -290,8 +293,10 @@ func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.
 		}
 		if result.answer != nil && !result.answer.IsDeferred {
 			answers = append(answers, wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)})
-			size, isDecided = selectSize(answers)
-			event, timeout = pieceMeasured, stragglerDelay
+			if len(answers) >= minAnswerCount {
+				size, isDecided = selectSize(answers)
+				event, timeout = pieceMeasured, stragglerDelay
+			}
 		}
 		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.
 		if result.reply.GetStatus() == wire.StatusUnknownPeer && resendCount < 2*quorum.Intersecting {

@@ -49,16 +49,10 @@ func (f *guardFixture) joinBesideFalseSizes(honestDelay time.Duration) error {
 
 func TestFalseSizesDelayNoJoin(t *testing.T) {
 	t.Parallel()
-	runGuardTest(t, "prompt honest members", groupSize, func(f *guardFixture) {
-		err := f.joinBesideFalseSizes(100 * time.Millisecond)
-		f.require(err == nil, "%v", err)
-	})
-}
-
-// See journal/bugs/small-newcomer-enters-groups.md.
-func TestKnownBugEarlyFalseSizeDelaysAJoin(t *testing.T) {
-	t.Parallel()
-	runKnownBug(t, "early-false-size", groupSize, func(f *guardFixture) error {
-		return f.joinBesideFalseSizes(700 * time.Millisecond)
-	})
+	for _, honestDelay := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second} {
+		runGuardTest(t, fmt.Sprintf("honest answers after %v", honestDelay), groupSize, func(f *guardFixture) {
+			err := f.joinBesideFalseSizes(honestDelay)
+			f.require(err == nil, "%v", err)
+		})
+	}
 }
