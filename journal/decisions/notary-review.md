@@ -67,4 +67,5 @@ Small batches are bound by their 8 signatures.
 | The gateway's work per listing (`BenchmarkDigestMembers`), of which an audit has 80,000 | 11.6 ms | 0.65 ms, by hashing the table only when it has changed |
 | One file from each, 80 ms away, through a stand-in for the gateway (`BenchmarkFetchAll`) | 316 s | 153 s, with 256 listings at a time and no lock around the fsync |
 
-100 s of the rest are the 32 downloads at a time, of the 64 that a gateway relays. Only the last 256 evicted members are asked, which is 15 minutes of churn; the others' deletions count as lost until they return.
+100 s of the rest are the 32 downloads at a time, of the 64 that a gateway relays. Only the last 256 evicted members were asked at first, which is 15 minutes of churn.
+Now all of the last 30 days are, as far as the gateway has not retired them. By calculation, each 10,000 that stay silent add 6.5 minutes. The members still check only the last 256 against the gateway's table.

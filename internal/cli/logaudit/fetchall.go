@@ -205,13 +205,14 @@ func isExcluded(member client.Member) bool {
 	return member.State == client.StateRevoked || member.EvictedSecondsAgo != nil
 }
 
-// selectRecentlyEvicted returns the prunelog.MaxEvictedCount members that were evicted last. One may still run, with a failed disk or too little space to return.
+// selectRecentlyEvicted returns the members that were evicted within prunelog.MinRetention, which exceeds the time between two audits,
+// and at least the last prunelog.MaxEvictedCount. One may still run, with a failed disk or too little space to return.
 func selectRecentlyEvicted(members []client.Member) map[placement.Position]bool {
 	evicted := slices.DeleteFunc(slices.Clone(members), func(member client.Member) bool { return member.EvictedSecondsAgo == nil })
 	slices.SortFunc(evicted, func(a, b client.Member) int { return cmp.Compare(*a.EvictedSecondsAgo, *b.EvictedSecondsAgo) })
 	selected := map[placement.Position]bool{}
-	for _, member := range evicted[:min(len(evicted), prunelog.MaxEvictedCount)] {
-		selected[member.Position] = true
+	for index, member := range evicted {
+		selected[member.Position] = index < prunelog.MaxEvictedCount || *member.EvictedSecondsAgo < int64(prunelog.MinRetention.Seconds())
 	}
 	return selected
 }

@@ -9,9 +9,11 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
@@ -167,6 +169,32 @@ func TestEvictedMemberWithFailedDiskIsReported(t *testing.T) {
 	failureCount := 0
 	if _, err := must(OpenMirror(t.TempDir())).FetchAll(t.Context(), must(client.New(server.URL)), func(error) { failureCount++ }); err != nil || failureCount != 1 {
 		t.Errorf("FetchAll returned %v and reported %d failures, expected 1", err, failureCount)
+	}
+}
+
+func TestFetchAllAsksEveryRecentlyEvictedMember(t *testing.T) {
+	for _, testCase := range []struct{ recentCount, oldCount, expectedCount int }{{600, 100, 600}, {10, 300, prunelog.MaxEvictedCount}} {
+		var members []client.Member
+		for index := range testCase.recentCount + testCase.oldCount {
+			member := client.Member{Position: placement.Position{byte(index >> 8), byte(index)}, State: client.StateDeparted, EvictedSecondsAgo: new(int64(index))}
+			if index >= testCase.recentCount {
+				*member.EvictedSecondsAgo += int64(prunelog.MinRetention.Seconds())
+			}
+			members = append(members, member)
+		}
+		var askedCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/members" {
+				must(w.Write(must(json.Marshal(map[string][]client.Member{"members": members}))))
+			} else {
+				askedCount.Add(1)
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		_, err := must(OpenMirror(t.TempDir())).FetchAll(t.Context(), must(client.New(server.URL)), func(err error) { t.Error(err) })
+		if server.Close(); err != nil || askedCount.Load() != int64(testCase.expectedCount) {
+			t.Errorf("%+v: FetchAll returned %v and asked %d members", testCase, err, askedCount.Load())
+		}
 	}
 }
 

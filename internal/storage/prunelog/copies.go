@@ -7,7 +7,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
-// MaxEvictedCount is the number of evicted members, the most recent first, whose logs an audit requests.
+// MaxEvictedCount is the number of evicted members, the most recent first, whose logs an audit requests however old their evictions
+// are, and even if its gateway lacks their records.
 const MaxEvictedCount = 256
 
 // ReadContent returns at most MaxFileSize bytes from the start of the regular file path.
