@@ -34,6 +34,16 @@ With that line, the known-bug test reports the loss, and `TestFullStoreOpensServ
 **A size set in advance** needs no second sync: an open segment would be a sparse file of a fixed, cataloged length, so that no torn write could shorten it. That would pass the test, which truncates.
 It was not built. A device that drops a write would then leave zeros in place of a short file, so the likeliest cause would stay hidden, and each seal would need a sync.
 
+**The second sync is now a switch,** `sync_ends` under `[tuning.store]`. `BenchmarkSyncEnds` ran on ext4 on a shared and busy virtual disk, 3 alternating runs of 2,000 uploads of 4 KiB:
+
+| Writers | Off, µs per upload | On |
+| --- | --- | --- |
+| 1 | 228, 179, 407 | 277, 299, 288 |
+| 64 | 21, 15, 17 | 38, 343, 56 |
+
+It stays off: it nearly halves the peak rate of a disk at best, to raise an alarm about a record that is fetched again anyway, and a device that drops one synced write can drop both.
+A sync only while the lane is idle would pass the test at no cost to that rate, but would leave the bug on every busy node, so it was not built.
+
 **Tests.** `TestCompletionWaitsForTheCatalog`, `TestCleanStopCatalogsTheLastUpload` and `TestDamageAfterTheCatalogedEndIsALoss`, each with a mutation. `TestKnownBugTruncationOfTheLastUploadIsNoLoss` is expected to fail. `TestModel` checks that no torn write counts as a loss.
 
 **Cost.** At most one fsync per cell that becomes complete. Concurrent cells share it.

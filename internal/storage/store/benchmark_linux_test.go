@@ -203,3 +203,16 @@ func BenchmarkIndexInsert(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(filled.pages)*16384)/float64(filled.count), "B/record")
 }
+
+// BenchmarkSyncEnds needs a TMPDIR on a real disk.
+func BenchmarkSyncEnds(b *testing.B) {
+	for _, writerCount := range []int{1, 64} {
+		for _, syncEnds := range []bool{false, true} {
+			b.Run(fmt.Sprintf("writers=%d/sync_ends=%t", writerCount, syncEnds), func(b *testing.B) {
+				s, records := openRealStore(b, b.TempDir(), Options{SyncEnds: syncEnds}), drawEqualRecords(b.N, 4<<10)
+				b.ResetTimer()
+				putConcurrently(b, s, records, writerCount)
+			})
+		}
+	}
+}

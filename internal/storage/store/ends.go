@@ -7,7 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
-// The ends file has a catalog entry for the open segment of each lane. It is overwritten without an fsync, so it is current
+// The ends file has a catalog entry for the open segment of each lane. Without Options.SyncEnds it is not synced, so it is current
 // after the end of a process, and may be as old as the catalog after a power loss.
 //
 // Invariant: an end is written only after the entries before it are durable, so it never makes a torn write a loss.
@@ -41,5 +41,8 @@ func (l *lane) recordEnd() {
 	if file := l.store.endsFile; file != nil {
 		encoded := appendCatalogEntry(nil, l.writer.segment.salt, catalogEntry{isListed: true, dataEnd: l.writer.getEnd()})
 		_ = l.store.disk.write(file, encoded, int64(l.id)*tombstoneSize) // The catalog follows within catalogInterval.
+		if l.store.options.SyncEnds {
+			_ = l.store.disk.sync(file) // An I/O error is sticky.
+		}
 	}
 }

@@ -22,6 +22,10 @@ type Options struct {
 	SegmentBytes int64 `toml:"segment_bytes"`
 	// MaxOpenFiles is the most idle segment files kept open for reading, 256 by default.
 	MaxOpenFiles int `toml:"max_open_files"`
+	// SyncEnds reports the loss of a record from the last 10 s before a power loss, which otherwise passes as a torn write.
+	// It is off because each commit then takes two fsyncs in a row, and the record is fetched again either way.
+	// Turn it on to test a disk or a filesystem: see journal/bugs/k14-torn-tail-hides-loss.md.
+	SyncEnds bool `toml:"sync_ends"`
 	// MinGeneration is an earlier result of GetGeneration. A store that has not continued from it reports a loss.
 	MinGeneration uint64 `toml:"-"`
 }

@@ -95,9 +95,9 @@ func TestLossOfTheLastUploadAfterAKillIsReported(t *testing.T) {
 	}
 }
 
-func TestKnownBugTruncationOfTheLastUploadIsNoLoss(t *testing.T) {
-	var symptom error
-	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+// truncateLastUpload returns an error if the store does not report the loss.
+func truncateLastUpload(t *testing.T, options Options) (symptom error) {
+	runWithStore(t, options, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 2, 2000)
 		f.putEach(records)
 		f.kill()
@@ -107,5 +107,13 @@ func TestKnownBugTruncationOfTheLastUploadIsNoLoss(t *testing.T) {
 			symptom = errors.New("an acknowledged record is missing, and ListLosses is empty")
 		}
 	})
-	knownbug.Expect(t, "truncated-last-upload", symptom)
+	return symptom
+}
+
+func TestKnownBugTruncationOfTheLastUploadIsNoLoss(t *testing.T) {
+	knownbug.Expect(t, "truncated-last-upload", truncateLastUpload(t, Options{}))
+}
+
+func TestSyncEndsReportsATruncationOfTheLastUpload(t *testing.T) {
+	requireNoError(t, truncateLastUpload(t, Options{SyncEnds: true}))
 }
