@@ -38,3 +38,6 @@ A third model repeated the argument. A rule that answers 404 with *u* members of
 
 But the two histories are the same only because a write tells nobody else. Suppose that an acknowledgement also needed a sixth member, in the group or just behind it, to save the **key**, and that a comparison with 4 faulty holders asked those members.
 One honest member would then know the key in the second history, and none in the first. Every upload would wait for its sixth reply, and a store would need keys without bytes. That was not built, and the row stays an open bug.
+
+A cheaper variant was rejected by reasoning: the entry node could pass the key to a nearby member after its acknowledgement, and only when two members have missed the write. That costs other uploads nothing,
+but the entry node can be the liar, as in the test, or one of the 4 that are lost. Only a witness that replies before the acknowledgement closes that.

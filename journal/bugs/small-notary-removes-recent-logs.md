@@ -15,4 +15,6 @@ Stopping alone would have had two faults of its own, both found by reasoning:
 
 Rejected: a daily budget of bytes, which would throttle a test network that never fills its share; and the auditor's clock as the date, with which one set of files would get different verdicts.
 
+With `-sim.fault "full quota"`, 4 of the seeds 1001 to 1200 accused a notary at e6934d51, and none does now. Four other seeds that had failed with that fault pass too, though their runs have changed.
+
 **Tests.** `TestSmallNotaryKeepsRecentLogs`, `TestStoppedNotaryResumesOnceItsLogsAreOld` and `TestRemoveExpired`.
