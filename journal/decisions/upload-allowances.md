@@ -76,6 +76,9 @@ A fetched record must not exceed its listed size, which decides the chance of a 
 | Lists 12 allowances among 13 simulated nodes | One neighbour fetches over 10 | At most 2 in all, in 10 seeds of each of 4 scripts |
 | Lists one record at a time to 384 neighbours, with 10 GB | No limit | 1.46 allowances |
 
+To test wrong verdicts, 300 random seeds ran with a third of the members as permanent sole sources, and 300 with all. In 4 and 19, the record of a failed upload stayed on 1 to 4 members, which the simulator reports.
+No check of a saved record failed.
+
 With the worst method above, that is about 6 allowances. **What remains:** a cell that needs the node's report, because fewer than 3 other complete members answer within 0.5 s or the nearby members are asked, fetches all that it lists there.
 No rule can refuse that and repair every last copy. `TestLastCopyOnASoleSourceIsRepaired` requires it. Each restart of a neighbour costs 1/256 of an allowance more.
 
