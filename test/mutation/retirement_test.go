@@ -65,7 +65,7 @@ func init() {
 		{"abstainers may grant without witnesses", detectByTest("rules/lease", "TestEvictionWithoutWitnessesLeavesOnlyAStaleSide"), []edit{
 			{"rules/lease/rules.go", " && IsEvictableBy(t.VoteCount, t.PanelSize)", ""},
 		}},
-		{"silent members need no witnesses", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
+		{"silent members need no witnesses", byMembership("TestThirdSilentMemberNeedsWitnesses"), []edit{
 			{"protocol/membership/eviction.go", " + len(s.listOtherSilent(view, subject))", ""},
 		}},
 		{"missed evictions displace no witness", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -93,5 +94,21 @@ func TestOnlyASignerWithoutAMissedRevocationCountsEvictions(t *testing.T) {
 	service.storeMember(new(identity.NewRevocation(n.authority, n.certificates[2], identity.RevocationLost)))
 	if vote := service.buildVote(subject); vote.MissedOrdinal != 0 || vote.UnacknowledgedCount != 1 {
 		t.Errorf("after it the vote is %+v, expected MissedOrdinal 0 and UnacknowledgedCount 1", vote)
+	}
+}
+
+func TestThirdSilentMemberNeedsWitnesses(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	service, tally := n.services[11], lease.EvictionTally{PanelSize: 11, VoteCount: 9}
+	for index, expected := range []bool{true, true, false} {
+		n.processes[index].Crash()
+		view, actual, withRevocation := service.GetStanding().View, !expected, true
+		n.processes[11].Go(func() {
+			actual = service.needsNoWitnesses(view, view.GetMember(n.certificates[0].Position), tally, 0)
+			withRevocation = index > 0 && service.needsNoWitnesses(view, view.GetMember(n.certificates[0].Position), tally, 1)
+		})
+		if n.scheduler.RunFor(3 * time.Second); actual != expected || withRevocation {
+			t.Errorf("with %d silent members, needsNoWitnesses = %t, and %t with a revocation, expected %t and false", index+1, actual, withRevocation, expected)
+		}
 	}
 }

@@ -127,6 +127,7 @@ var resolutionActions = []checkpointAction{
 		displaced.isSilent = true
 		m.addMember(0)
 		m.publishTable()
+		m.compareGroup()
 		m.writeRecord(m.members)
 		m.evictNearest()
 		displaced.isSilent, displaced.table.evicted = false, append(slices.Clip(displaced.table.evicted), m.table.evicted[len(m.table.evicted)-1])

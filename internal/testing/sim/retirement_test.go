@@ -184,6 +184,11 @@ func TestNewcomersEvictALostMemberInAnAgedNetwork(t *testing.T) {
 		f.sleep(f.networkFile.LeaseDuration())
 		f.retireAndReplace([]*member{lost}, 0, 20)
 	})
+	runGuardTest(t, "too many to need no witnesses", 12, func(f *guardFixture) {
+		f.ageNetwork(4 * waveCount)
+		f.sleep(f.networkFile.LeaseDuration())
+		f.retireAndReplace(f.members[:3], 0, 24)
+	})
 }
 
 // Every member that has had a heartbeat from the lost one forgets that.
