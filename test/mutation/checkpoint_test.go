@@ -25,6 +25,15 @@ func init() {
 		{"a fingerprint replaces a list", detectByTest("storage/checkpointlog", "TestFingerprintReplacesNoList"), []edit{
 			{"storage/checkpointlog/log.go", " && (next.hasList() || !entries[index].hasList())", ""},
 		}},
+		{"a take-over precedes it", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/take-overs"), []edit{
+			{"protocol/replication/join.go", "j.service.Checkpoints.SaveCheckpoints(j.copied.Subtract(self.Reach))", ""},
+		}},
+		{"a copy precedes the tombstones", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/take-overs"), []edit{
+			{"protocol/replication/join.go", " && !standing.IsAwaitingTombstones", ""},
+		}},
+		{"an emptied node is synchronized without one", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/disks replaced in turn"), []edit{
+			{"protocol/checkpoint/service.go", "s.isRestoring.Store(true)", ""},
+		}},
 		{"the store need not have its keys", byModel, []edit{{rules, "return len(listed) == 0", "return true"}}},
 		{"claims from outside the group count", byModel, []edit{{rules, "!s.Group.Contains(source.Position)", "false"}}},
 		{"two claims suffice", byModel, []edit{{rules, "return keysByCount[quorum.Intersecting]", "return keysByCount[quorum.MaxMissing]"}}},

@@ -54,7 +54,7 @@ func (c *creator) run() {
 	retries := sched.Backoff{First: timeout / 8, Max: timeout}
 	for delay := timeout; ; {
 		if c.Membership.GetCoverageSignal().Wait(delay) {
-			sched.Sleep(c.Runtime, min(timeout/8, maxGatherDelay))
+			c.gatherChanges(min(timeout/8, maxGatherDelay))
 		}
 		if delay = retries.NextDelay(); c.runPass() {
 			delay = timeout
@@ -63,18 +63,40 @@ func (c *creator) run() {
 	}
 }
 
+// gatherChanges waits for delay, or until the catch-up of a node without checkpoints has ended.
+func (c *creator) gatherChanges(delay time.Duration) {
+	deadline := c.Runtime.Now().Add(delay)
+	for c.isRestoring.Load() && c.Runtime.Now() < deadline {
+		if c.isCaughtUp(c.Membership.GetStanding()) {
+			return
+		}
+		c.Membership.GetCoverageSignal().Wait(deadline.Sub(c.Runtime.Now()))
+	}
+	sched.Sleep(c.Runtime, deadline.Sub(c.Runtime.Now()))
+}
+
+func (c *creator) isCaughtUp(standing *membership.Standing) bool {
+	return !standing.IsAwaitingTombstones && len(standing.Ledger.ListDueKeys(c.Runtime.Now())) == 0
+}
+
 // runPass saves the due checkpoints, and requests the comparisons that further ones need. It reports whether none is left to save.
 func (c *creator) runPass() (isFinished bool) {
 	standing := c.Membership.GetStanding()
-	if !standing.HasDepartures() {
-		return true
+	var due cellreport.CoverageList
+	var unresolved record.RangeSet
+	if standing.HasDepartures() {
+		defer c.lockLog()()
+		due, unresolved = c.listDueCoverage(standing, standing.Retained)
 	}
-	defer c.lockLog()()
-	due, unresolved := c.listDueCoverage(standing, standing.Retained)
 	if len(unresolved) > 0 {
 		c.replicator.CompareCompleteCells(unresolved)
 	}
-	return c.saveCheckpoints(due, standing.Retained)
+	isFinished = c.saveCheckpoints(due, standing.Retained)
+	// A disk that refuses checkpoints must not keep the node from being synchronized.
+	if c.isRestoring.Load() && len(unresolved) == 0 && c.isCaughtUp(standing) && (isFinished || c.mayCreate(standing)) {
+		c.isRestoring.Store(false)
+	}
+	return isFinished
 }
 
 // saveCheckpoints reports whether it has saved all of due. The caller holds mutex.

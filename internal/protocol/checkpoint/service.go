@@ -8,6 +8,7 @@ package checkpoint
 
 import (
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -53,6 +54,8 @@ type Service struct {
 	creator  *creator
 	mutex    sched.Mutex // protects isLoaded, creator and the file of Log
 	isLoaded bool
+	// isRestoring is true from the discard of the checkpoints until the first pass after the catch-up.
+	isRestoring atomic.Bool
 }
 
 // New must precede the start of config.Membership. A node without an established member table discards its checkpoints,
@@ -62,7 +65,15 @@ func New(config Config) (*Service, error) {
 	if config.Membership.HasEstablishedTable() {
 		return s, nil
 	}
+	s.isRestoring.Store(true)
 	return s, config.Log.Discard()
+}
+
+// IsRestoring reports whether a new or emptied node has yet to save its first checkpoints. Until then, the next disk of its groups
+// must not be replaced. It never blocks.
+func (s *Service) IsRestoring() bool {
+	standing := s.Membership.GetStanding()
+	return s.isRestoring.Load() && (standing.IsAwaitingTombstones || standing.HasDepartures())
 }
 
 // lockLog loads the log at the first call, so that a start does not wait for it.
@@ -101,13 +112,20 @@ func (s *Service) listIntactKeys(bounds record.Range) []record.Key {
 	return intact
 }
 
+// SaveCheckpoints saves those that are due in keys now. A failure is only logged.
+func (s *Service) SaveCheckpoints(keys record.RangeSet) {
+	if standing := s.Membership.GetStanding(); standing.HasDepartures() {
+		defer s.lockLog()()
+		due, _ := s.creator.listDueCoverage(standing, keys)
+		s.creator.saveCheckpoints(due, standing.Retained)
+	}
+}
+
 // VerifyCoverage returns the statements of the checkpoints within keys whose listed records the store has now.
 // It first saves those that are due there, and reads the disk.
 func (s *Service) VerifyCoverage(keys record.Range) cellreport.CoverageList {
+	s.SaveCheckpoints(record.RangeSet{keys})
 	defer s.lockLog()()
-	standing := s.Membership.GetStanding()
-	due, _ := s.creator.listDueCoverage(standing, record.RangeSet{keys})
-	s.creator.saveCheckpoints(due, standing.Retained)
 	return s.listValidCoverage(keys)
 }
 

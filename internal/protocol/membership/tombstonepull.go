@@ -56,6 +56,7 @@ func (s *Service) endTombstoneWait() {
 		defer s.mutex.Unlock()
 		s.flushView()
 		s.updateStanding(func(standing *Standing) { standing.IsAwaitingTombstones = false })
+		s.coverageSignal.Notify()
 	}
 }
 

@@ -15,6 +15,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
+// Checkpointer is the subset of checkpoint.Service that comparisons and joins call.
+type Checkpointer interface {
+	SaveCheckpoints(record.RangeSet)
+	VerifyCoverage(record.Range) cellreport.CoverageList
+}
+
 // needsCheckpoints reports whether a checkpoint can change the outcome of verdict.
 func (c *comparison) needsCheckpoints(verdict voting.Verdict) bool {
 	return verdict.Outcome != voting.OutcomeComplete && len(verdict.Evicted) > 0 && len(c.answers) >= quorum.Intersecting
@@ -22,7 +28,7 @@ func (c *comparison) needsCheckpoints(verdict voting.Verdict) bool {
 
 // consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
 func (c *comparison) consultCheckpoints() voting.Verdict {
-	c.checkpoints = voting.Checkpoints{Own: c.service.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
+	c.checkpoints = voting.Checkpoints{Own: c.service.Checkpoints.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
 	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
 	verdict := c.evaluate()
 	if !c.needsCheckpoints(verdict) || !c.isCopy && !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
@@ -87,7 +93,7 @@ func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) trans
 	case !before.Responsibility.Covers(keys) || before.Ring.FindCell(keys).Range != keys:
 		return wire.StatusViewMismatch.NewReply()
 	}
-	coverage := s.VerifyCoverage(keys)
+	coverage := s.Checkpoints.VerifyCoverage(keys)
 	reply := wire.VerifiedCheckpoints{Coverage: coverage[:min(len(coverage), wire.MaxCoverageCount)], Summary: s.summarizer.summarizeCell(keys)}
 	reply.DiskEpoch = s.Membership.GetDiskEpoch()
 	// After a loss or an exit from the group, the summary may lack a key that the check has found.

@@ -131,6 +131,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	}
 	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(standing.Ledger.ListKeys(voting.StateCatchingUp)))
 	if j.copied = j.copied.Add(self.Reach.Subtract(j.stale)...); len(view.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
+		j.saveCheckpoints(self)
 		_ = s.Membership.Activate(self) // If the record has changed, the join is planned again.
 		return
 	}
@@ -260,7 +261,7 @@ func (j *join) publishStep(self *identity.Member) {
 		}
 	}
 	reach, members := self.Reach.Add(ranges...), j.service.Membership
-	if slices.Equal(reach, self.Reach) || len(reach) > self.GetMaxReachCount() || !members.IsPanelReachable() || !members.TakeOver(self, reach, j.stale.Subtract(self.Reach)) {
+	if slices.Equal(reach, self.Reach) || len(reach) > self.GetMaxReachCount() || !members.IsPanelReachable() || !j.takeOver(self, reach) {
 		reach = self.Reach // The result of a poll must not wait for a later step.
 	} else {
 		j.service.Logger.Info("took keys over", "copied_bytes", j.plan.copiedBytes, "total_bytes", j.plan.computeTotalBytes(), "range_count", len(reach))
@@ -268,6 +269,16 @@ func (j *join) publishStep(self *identity.Member) {
 		j.steppedAt = j.service.Runtime.Now()
 	}
 	j.stale = j.stale.Intersect(reach)
+}
+
+// saveCheckpoints precedes a take-over, after which the checkpoints of the displaced members count for nothing.
+func (j *join) saveCheckpoints(self *identity.Member) {
+	j.service.Checkpoints.SaveCheckpoints(j.copied.Subtract(self.Reach))
+}
+
+func (j *join) takeOver(self *identity.Member, reach record.RangeSet) bool {
+	j.saveCheckpoints(self)
+	return j.service.Membership.TakeOver(self, reach, j.stale.Subtract(self.Reach))
 }
 
 // measureCell returns the count and size of the records in cell according to up to 3 members, or zero and pieceUnanswered.

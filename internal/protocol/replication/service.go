@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/bulk"
@@ -58,8 +57,7 @@ type Config struct {
 	Options    Options
 	// CancelAudits applies the exclusion rule to ascending keys. It must not block.
 	CancelAudits func(keys ...record.Key)
-	// VerifyCoverage is checkpoint.Service.VerifyCoverage.
-	VerifyCoverage func(record.Range) cellreport.CoverageList
+	Checkpoints  Checkpointer
 	// SignOrigin is metering.Entry.SignOrigin.
 	SignOrigin func(key record.Key, forwarders []*identity.Member) *wire.Origin
 	Listings   ListingSampler

@@ -20,6 +20,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/attest"
+	"github.com/fenwick-commons/fenwick/internal/protocol/checkpoint"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/metering"
 	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
@@ -89,6 +90,7 @@ type Node struct {
 	statements  *statements.Service
 	membership  *membership.Service
 	replication *replication.Service
+	checkpoints *checkpoint.Service
 	prune       *prune.Service
 	metering    *metering.Service
 	monitor     *monitor.Service
@@ -157,8 +159,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		}
 		governor.Pace(class, bytes)
 	})
-	checkpoints, err := n.newCheckpointService(fs.FS)
-	if err != nil {
+	if n.checkpoints, err = n.newCheckpointService(fs.FS); err != nil {
 		return nil, fmt.Errorf("discard the range checkpoints: %w", err)
 	}
 	n.metering = n.newMetering(fs)
@@ -166,7 +167,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.replication = replication.New(replication.Config{
 		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
 		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
-		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes, VerifyCoverage: checkpoints.VerifyCoverage,
+		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes, Checkpoints: n.checkpoints,
 		SignOrigin: n.metering.Entry.SignOrigin, Listings: n.metering.Listings,
 	})
 	n.prune = prune.New(prune.Config{
@@ -176,9 +177,9 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	})
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs, notaryCache)
-	n.registrar, n.snapshotter = n.newRegistrar(fs), n.newSnapshotter(checkpoints)
+	n.registrar, n.snapshotter = n.newRegistrar(fs), n.newSnapshotter(n.checkpoints)
 	n.signer = n.newReceiptSigner(guard)
-	checkpoints.Start(n.replication)
+	n.checkpoints.Start(n.replication)
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
 	n.replication.Start()

@@ -75,6 +75,8 @@ func (n *Node) describePendingKeys(standing *membership.Standing) string {
 		return "too few members have confirmed the node's activation"
 	case len(due) > 0:
 		return fmt.Sprintf("%d key ranges await a comparison with their groups", len(due))
+	case n.checkpoints.IsRestoring():
+		return "the node has yet to save its first range checkpoints"
 	}
 	return ""
 }

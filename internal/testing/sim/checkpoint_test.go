@@ -5,10 +5,13 @@ import (
 	"io/fs"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/storage/checkpointlog"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 func (m *member) hasCheckpoints() bool {
@@ -125,4 +128,56 @@ func TestLostTableDiscardsCheckpoints(t *testing.T) {
 		f.restartMembers([]*member{lost, intact})
 		f.require(!lost.hasCheckpoints() && intact.hasCheckpoints(), "expected checkpoints on %v, and none on %v", intact, lost)
 	})
+}
+
+// The power fails as soon as most of a group has no checkpoint from before.
+func TestNewGroupSurvivesAnImmediatePowerLoss(t *testing.T) {
+	t.Parallel()
+	waitUntilSynchronized := func(f *guardFixture, m *member) {
+		isSynchronized := func() bool { return m.isServing() && m.run.node.GetStatus().Synchronized }
+		f.require(f.waitUntil(time.Minute, time.Millisecond, isSynchronized), "%v is not synchronized", m)
+	}
+	for name, replaceGroup := range map[string]func(*guardFixture){
+		"disks replaced in turn": func(f *guardFixture) {
+			for _, m := range f.getGroup() {
+				f.wipeDisk(m)
+				f.startNode(m)
+				waitUntilSynchronized(f, m)
+			}
+		},
+		"take-overs": func(f *guardFixture) {
+			f.addFilter(wire.MethodCompareTombstones, func(packet *simnet.Packet, _, _ *member) { packet.Delay += time.Second })
+			var newcomers []*member
+			for range writeQuorum {
+				newcomers = append(newcomers, f.admitAtKey())
+			}
+			for _, m := range newcomers {
+				f.startNode(m)
+				f.setActive(m, true)
+			}
+			f.require(f.waitUntil(time.Minute, time.Millisecond, func() bool {
+				return !slices.ContainsFunc(newcomers, func(m *member) bool {
+					return !m.isServing() || !m.run.node.GetStatus().Responsibility.Contains(f.saved.Key)
+				})
+			}), "not all of %v have taken the key over", newcomers)
+			for _, m := range newcomers {
+				f.require(m.hasCheckpoints(), "%v has taken a key over without a checkpoint", m)
+				for _, known := range f.members[0].run.node.ListMembers() {
+					evicted := f.oldEvictions[known.PublicKey]
+					f.require(evicted == nil || m.knows(evicted), "%v has taken a key over without the tombstone of %v", m, evicted)
+				}
+			}
+		},
+	} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			f.ageNetwork(4 * waveCount)
+			replaceGroup(f)
+			for _, m := range f.nearest {
+				f.stopNode(m, true)
+			}
+			f.restartAfter(0, f.nearest...)
+			f.checkConvergence()
+			f.expectMissingKey("after the power loss", f.createRecordInGroup().Key, api.ErrNotFound)
+		})
+	}
 }
