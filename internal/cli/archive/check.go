@@ -13,6 +13,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -20,6 +21,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
+
+// lookupConcurrency is the number of a window's imported files that Check compares with their checksums at once. Each holds up to 15 chunks.
+const lookupConcurrency = 8
 
 // verdict classifies the copies of a record.
 type verdict string
@@ -147,22 +151,26 @@ func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) 
 
 // checkWindow is checkItems, except that a checksum which is not a record stands for the blocks of its file in imported, which may be nil.
 func checkWindow(ctx context.Context, checker *copyChecker, imported *importedTree, source string, items []*checkItem) error {
-	err := checkItems(ctx, checker, items...)
-	for _, item := range items {
-		if err != nil || imported == nil || !item.isManifestEntry || !item.checks[0].NotFound {
-			continue
-		}
-		keys, lookupErr := imported.listBlockKeys(ctx, item.Path, item.key, listLocalPaths(source, item.Path))
-		if lookupErr != nil {
-			item.checks[0].Error = lookupErr.Error()
-			item.checks[0].NotFound = errors.Is(lookupErr, client.ErrNotFound) || errors.Is(lookupErr, tree.ErrNoEntry) ||
-				errors.Is(lookupErr, errOtherContent)
-			continue
-		}
-		item.Keys = keys
-		err = checkItems(ctx, checker, item)
+	if err := checkItems(ctx, checker, items...); err != nil || imported == nil {
+		return err
 	}
-	return cmp.Or(err, ctx.Err())
+	absent := slices.DeleteFunc(slices.Clone(items), func(item *checkItem) bool { return !item.isManifestEntry || !item.checks[0].NotFound })
+	var lookups errgroup.Group
+	lookups.SetLimit(lookupConcurrency)
+	for _, item := range absent {
+		lookups.Go(func() error {
+			keys, err := imported.listBlockKeys(ctx, item.Path, item.key, listLocalPaths(source, item.Path))
+			if err == nil {
+				item.Keys, item.checks = keys, nil
+			} else {
+				item.checks[0].Error = err.Error()
+				item.checks[0].NotFound = errors.Is(err, client.ErrNotFound) || errors.Is(err, tree.ErrNoEntry) || errors.Is(err, errOtherContent)
+			}
+			return nil
+		})
+	}
+	_ = lookups.Wait() // Each item has its own error.
+	return checkItems(ctx, checker, slices.DeleteFunc(absent, func(item *checkItem) bool { return item.checks != nil })...)
 }
 
 // readItems visits the entries of source, which is a manifest's path, "CID" or "CID/PATH".

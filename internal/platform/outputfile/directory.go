@@ -123,9 +123,28 @@ func (d *Directory) commitPending() {
 		for range len(d.pending) {
 			files = append(files, <-d.pending)
 		}
-		err := d.syncer.syncAll()
+		filesByParent, err := map[string][]pendingFile{}, d.syncer.syncAll()
 		for _, file := range files {
-			file.report(commitNew(d.Root, file.temporaryName, file.name, err))
+			filesByParent[filepath.Dir(file.name)] = append(filesByParent[filepath.Dir(file.name)], file)
+		}
+		for parentName, siblings := range filesByParent {
+			d.commitSiblings(parentName, siblings, err)
+		}
+	}
+}
+
+// commitSiblings is commitNew for files of one directory, whose path it resolves once.
+func (d *Directory) commitSiblings(parentName string, files []pendingFile, syncErr error) {
+	parent, openErr := d.Root.Open(parentName)
+	if openErr == nil {
+		defer parent.Close()
+	}
+	for _, file := range files {
+		isRenamed := syncErr == nil && openErr == nil && d.syncer.renameNew(parent, filepath.Base(file.temporaryName), filepath.Base(file.name))
+		if isRenamed {
+			file.report(nil)
+		} else {
+			file.report(commitNew(d.Root, file.temporaryName, file.name, syncErr))
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// A prefetcher has up to prefetchConcurrency reads in progress, and starts none while it holds maxPrefetchedBytes.
+// Unless the walk waits for it, a read starts only below prefetchConcurrency reads in progress and maxPrefetchedBytes held.
 const prefetchConcurrency, maxPrefetchedBytes = 256, 64 << 20
 
 // shardIndexLength is the length of the name of a link to a shard, with shardLinkCount links in each.
@@ -28,7 +28,7 @@ type prefetcher struct {
 	isRecursive bool
 
 	mutex sync.Mutex // Protects the fields below, and those of their blocks.
-	// blockByKey has the blocks that the walk has not taken, and queue those whose read has not started.
+	// blockByKey has the blocks that the walk has not taken, and queue those that startReads has not reached.
 	blockByKey             map[record.Key]*prefetchedBlock
 	queue                  prefetchQueue
 	activeCount, heldBytes int
@@ -73,21 +73,21 @@ func (s Source) fetchProtobuf(ctx context.Context, key record.Key) ([]byte, erro
 	return data, err
 }
 
-// takeBlock waits for the read of key if that has started, and cancels it otherwise.
+// takeBlock waits for the read of key, which it starts if that is only queued. The result has no data if key was not queued.
 func (p *prefetcher) takeBlock(key record.Key) *prefetchedBlock {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	block := p.blockByKey[key]
 	if delete(p.blockByKey, key); block == nil {
+		p.mutex.Unlock()
 		return &prefetchedBlock{isLast: !p.isRecursive}
 	}
-	if block.isDone != nil {
-		p.mutex.Unlock()
-		<-block.isDone
-		p.mutex.Lock()
-		p.heldBytes -= block.getCost()
-		p.startReads()
-	}
+	p.startRead(block)
+	p.mutex.Unlock()
+	<-block.isDone
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.heldBytes -= block.getCost()
+	p.startReads()
 	return block
 }
 
@@ -129,10 +129,15 @@ func (p *prefetcher) listChildren(parent *prefetchedBlock, data []byte) (childre
 // startReads needs the mutex.
 func (p *prefetcher) startReads() {
 	for len(p.queue) > 0 && p.activeCount < prefetchConcurrency && p.heldBytes < maxPrefetchedBytes && p.ctx.Err() == nil {
-		if block := heap.Pop(&p.queue).(*prefetchedBlock); p.blockByKey[block.key] == block { //nolint:errcheck // The queue has no other type.
-			block.isDone, p.activeCount = make(chan struct{}), p.activeCount+1
-			go p.readBlock(block)
-		}
+		p.startRead(heap.Pop(&p.queue).(*prefetchedBlock)) //nolint:errcheck // The queue has no other type.
+	}
+}
+
+// startRead needs the mutex, and does nothing if the read has started.
+func (p *prefetcher) startRead(block *prefetchedBlock) {
+	if block.isDone == nil {
+		block.isDone, p.activeCount = make(chan struct{}), p.activeCount+1
+		go p.readBlock(block)
 	}
 }
 
