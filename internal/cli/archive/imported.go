@@ -9,6 +9,7 @@ import (
 	"path"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/ipfs/go-cid"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -37,7 +38,25 @@ func openImportedTree(ctx context.Context, gateway *client.Client, source string
 	if err != nil {
 		return nil, fmt.Errorf("--cid: %w", err)
 	}
-	return &importedTree{gateway.Get, entry.CID}, nil
+	return &importedTree{newCachedFetch(gateway.Get), entry.CID}, nil
+}
+
+// cachedBlockCount blocks below the size of a chunk take at most 64 MiB.
+const cachedBlockCount = 256
+
+// newCachedFetch keeps the latest blocks that are smaller than a chunk, because the lookup of each file starts at the root.
+func newCachedFetch(fetch tree.Fetch) tree.Fetch {
+	cache, _ := lru.New[client.Key, []byte](cachedBlockCount) // It fails only for a size below 1.
+	return func(ctx context.Context, key client.Key) ([]byte, error) {
+		if data, isCached := cache.Get(key); isCached {
+			return data, nil
+		}
+		data, err := fetch(ctx, key)
+		if err == nil && len(data) < tree.ChunkBytes {
+			cache.Add(key, data)
+		}
+		return data, err
+	}
 }
 
 // findFile returns the file at the longest suffix of name that the tree has: a manifest's names may start with the imported path.

@@ -25,7 +25,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
-// blockReadConcurrency is the number of a tree's blocks with links that are read at once.
+// blockReadConcurrency is the number of a tree's blocks with links that are read at once, if they are too large for a batch.
 const blockReadConcurrency = 16
 
 // DepositWithReceipt runs deposit, which prints a manifest or a CID, and then writes the receipt for that to receiptPath.
@@ -144,16 +144,20 @@ func (w *receiptWriter) addRecord(item receipt.Record) error {
 // addTree adds every block under root, with the content of those that can have links.
 func (w *receiptWriter) addTree(root cid.Cid) error {
 	w.root = root.String()
+	source, readSlots := newSource(w.gateway), semaphore.NewWeighted(blockReadConcurrency)
 	return walkBreadthFirst(root, func(ids []cid.Cid) ([][]byte, error) {
 		records, blocks := make([]receipt.Record, len(ids)), make([][]byte, len(ids))
 		group, ctx := errgroup.WithContext(w.pipeline.ctx)
-		group.SetLimit(blockReadConcurrency)
 		for index, id := range ids {
-			group.Go(func() (err error) {
-				if records[index].Key, err = tree.ExtractKey(id); err == nil && id.Type() != cid.Raw {
-					blocks[index], err = w.gateway.Get(ctx, records[index].Key)
+			var err error
+			if records[index].Key, err = tree.ExtractKey(id); err == nil && id.Type() == cid.Raw {
+				continue
+			}
+			group.Go(func() error {
+				if err == nil {
+					blocks[index], err = fetchAnySize(ctx, source, readSlots, records[index].Key)
+					records[index].Block = blocks[index]
 				}
-				records[index].Block = blocks[index]
 				return err
 			})
 		}
@@ -163,6 +167,18 @@ func (w *receiptWriter) addTree(root cid.Cid) error {
 		}
 		return blocks, err
 	})
+}
+
+// fetchAnySize reads key in a batch, or else on its own with one of readSlots.
+func fetchAnySize(ctx context.Context, source tree.Source, readSlots *semaphore.Weighted, key client.Key) ([]byte, error) {
+	if data, isFetched := source.FetchSmall(ctx, key); isFetched {
+		return data, nil
+	}
+	if err := readSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer readSlots.Release(1)
+	return source.Fetch(ctx, key)
 }
 
 // walkBreadthFirst passes each distinct CID at and under root to getBlocks, in batches. The content of a raw block may be nil.

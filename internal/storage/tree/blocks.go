@@ -80,11 +80,7 @@ func (s Source) fetchBlock(ctx context.Context, id cid.Cid) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	fetch := s.Fetch
-	if id.Type() == cid.DagProtobuf {
-		fetch = s.fetchProtobuf
-	}
-	data, err := fetch(ctx, key)
+	data, err := s.fetchWithCodec(ctx, key, id.Type())
 	if err != nil {
 		return nil, fmt.Errorf("read block %s: %w", id, err)
 	}

@@ -39,7 +39,7 @@ type Source struct {
 	// Budget may be nil. Resolve releases what it reserves. What an open File or a list of links holds is the caller's to release.
 	Budget Budget
 
-	// prefetcher, unless nil, replaces Fetch for dag-pb blocks.
+	// prefetcher, unless nil, is asked first for a block that is not raw.
 	prefetcher *prefetcher
 	// observeBlock, unless nil, receives each block that Resolve reads. Its error ends the read.
 	observeBlock func(cid.Cid, []byte) error

@@ -2,10 +2,14 @@ package tree
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ipfs/boxo/ipld/merkledag"
 	"github.com/ipfs/boxo/ipld/unixfs"
@@ -48,6 +52,40 @@ func TestInlineBlocksAndDagCBORAreFollowed(t *testing.T) {
 	must(0, must(Resolve(t.Context(), copied.fetch, directory.Cid(), "inline")).CopyTo(t.Context(), &content))
 	if len(copied) != 3 || content.String() != "inline" {
 		t.Errorf("the copy has %d records and the inline content %q, expected 3 and \"inline\"", len(copied), &content)
+	}
+}
+
+func TestCARReadsAheadAcrossDirectoriesAndKeepsItsOrder(t *testing.T) {
+	store, path := memoryStore{}, t.TempDir()
+	isLeaf := map[record.Key]bool{}
+	for index := range fetchConcurrency / 2 {
+		isLeaf[record.ComputeKey(writeRandomFile(fmt.Sprintf("%s/%d/file", path, index), index+1))] = true
+	}
+	createMixedTree(path + "/mixed")
+	createMixedTree(path + "/repeated")
+	root := store.importPath(t, path, true)
+	expected := store.writeCAR(t, root, CAROptions{Scope: ScopeAll})
+	for _, hasBatches := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			// No read of a leaf returns until all have started, so sequential reads deadlock.
+			var started sync.WaitGroup
+			started.Add(len(isLeaf))
+			source := Source{Fetch: func(ctx context.Context, key record.Key) ([]byte, error) {
+				if isLeaf[key] {
+					started.Done()
+					started.Wait()
+				}
+				return store.fetch(ctx, key)
+			}}
+			if fetch := source.Fetch; hasBatches {
+				source.FetchSmall = func(ctx context.Context, key record.Key) ([]byte, bool) { return must(fetch(ctx, key)), true }
+			}
+			var actual bytes.Buffer
+			must(0, must(source.OpenCAR(t.Context(), root, nil, CAROptions{Scope: ScopeAll})).Write(t.Context(), &actual))
+			if !bytes.Equal(actual.Bytes(), expected) {
+				t.Errorf("with hasBatches %v, the CAR file has other bytes", hasBatches)
+			}
+		})
 	}
 }
 

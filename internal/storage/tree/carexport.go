@@ -24,8 +24,6 @@ const (
 	dataModelExpansion = 64
 	// maxBlockDepth allows a sharded directory and a file of several levels at each of maxDepth levels.
 	maxBlockDepth = 8 * maxDepth
-	// maxParentAheadCount bounds the blocks with links that are read ahead, at all depths together. Each brings up to childAheadCount children.
-	maxParentAheadCount, childAheadCount = 256, 4
 )
 
 // Scope selects the blocks below the end of a path, as "dag-scope" does in the IPFS Trustless Gateway specification.
@@ -64,16 +62,12 @@ type CAR struct {
 	// blocks has those of the path, and last that of the entry.
 	blocks []carBlock
 	output storage.WritableCar
-	// parentAheadCount is the part of maxParentAheadCount that is in use.
-	parentAheadCount int
+	queue  carQueue
 }
 
 type carBlock struct {
 	id   cid.Cid
 	data []byte
-	err  error
-	// children has those of the block's children that were read with it.
-	children map[cid.Cid][]byte
 }
 
 // OpenCAR resolves the entry that names lead to from root. Without names, root need not be UnixFS.
@@ -117,6 +111,12 @@ func (c *CAR) Write(ctx context.Context, destination io.Writer) (err error) {
 		return err
 	}
 	last := len(c.blocks) - 1
+	if c.options.Scope == ScopeAll {
+		var stop func()
+		c.source, stop = c.source.startPrefetcher(ctx, c.blocks[last].id, c.blocks[last].data, prefetchOptions{isRecursive: true, skipsRepeats: !c.options.HasDuplicates})
+		defer stop()
+	}
+	c.queue = carQueue{source: c.source, write: c.writeBlock, isQueued: map[cid.Cid]bool{}}
 	for _, block := range c.blocks[:last] {
 		if err := c.writeBlock(ctx, block); err != nil {
 			return err
@@ -129,6 +129,9 @@ func (c *CAR) Write(ctx context.Context, destination io.Writer) (err error) {
 		err = c.writeEntity(ctx, c.blocks[last])
 	default:
 		err = c.writeBlock(ctx, c.blocks[last])
+	}
+	if err == nil {
+		err = c.queue.writeUntil(ctx, 0)
 	}
 	if err != nil {
 		return err
@@ -158,7 +161,7 @@ func (c *CAR) listLinks(block carBlock) (links []Link, reservedBytes int, err er
 	return links, reservedBytes, err
 }
 
-// writeBlockAndLinks writes block, and passes each of the links that selectLinks returns to writeChild, with its index there.
+// writeBlockAndLinks queues block and the links that selectLinks returns. It passes each of those that is not raw to writeChild, with its index there.
 func (c *CAR) writeBlockAndLinks(
 	ctx context.Context, block carBlock, depth int, selectLinks func([]Link) []Link, writeChild func(int, carBlock) error,
 ) error {
@@ -168,106 +171,38 @@ func (c *CAR) writeBlockAndLinks(
 	links, reservedBytes, err := c.listLinks(block)
 	defer c.source.releaseBytes(reservedBytes)
 	if err == nil {
-		err = c.writeBlock(ctx, block)
+		err = c.queue.addBlock(ctx, block)
 	}
 	if err != nil {
 		return err
 	}
 	links = selectLinks(links)
-	for index := 0; index < len(links) && err == nil; {
-		run, aheadCount, fetch, parentCount := links[index:index+1], 1, c.fetchWhole, 0
-		smallFiles, canReadParents := takePrefix(links[index:], Link.isSmallFile), c.source.FetchSmall != nil && c.options.Scope == ScopeAll
-		switch {
-		case c.isLargeRaw(run[0]):
-			run, aheadCount = takePrefix(links[index:], c.isLargeRaw), fetchConcurrency
-		case len(smallFiles) >= min(len(links)-index, maxParentAheadCount), len(smallFiles) > 0 && !canReadParents:
-			run, aheadCount, fetch = smallFiles, SmallFetchConcurrency, c.fetchIfSmall
-		case canReadParents:
-			// These stay in memory while their subtrees are written, so each depth leaves half of the remainder to those below.
-			run = takePrefix(links[index:min(index+SmallFetchConcurrency, len(links))], func(link Link) bool { return !c.isLargeRaw(link) })
-			fetch = c.fetchWithChildren
-			parentCount = min(len(run), (maxParentAheadCount-c.parentAheadCount)/2)
-			aheadCount = max(parentCount, 1)
+	for index := 0; index < len(links) && err == nil; index++ {
+		switch child := (carBlock{id: links[index].CID}); {
+		case c.isRepeated(ctx, child.id):
+		case child.id.Type() == cid.Raw:
+			err = c.queue.addRawLink(ctx, links[index])
+		default:
+			if child.data, err = c.source.fetchBlock(ctx, child.id); err == nil {
+				err = writeChild(index, child)
+			}
 		}
-		c.parentAheadCount += parentCount
-		err = visitInOrder(run, aheadCount, func(link Link) carBlock {
-			if data, isFetched := block.children[link.CID]; isFetched {
-				return carBlock{id: link.CID, data: data}
-			}
-			return fetch(ctx, link)
-		}, func(_ Link, child carBlock) error {
-			if errors.Is(child.err, errNotFetched) {
-				child.data, child.err = c.source.fetchBlock(ctx, child.id)
-			}
-			if index++; child.err != nil {
-				return child.err
-			}
-			return writeChild(index-1, child)
-		})
-		c.parentAheadCount -= parentCount
 	}
 	return err
 }
 
-var errNotFetched = errors.New("the block was not read ahead")
-
-func (c *CAR) isLargeRaw(link Link) bool {
-	return link.CID.Type() == cid.Raw && (c.source.FetchSmall == nil || !link.isSmallFile())
-}
-
-func takePrefix(links []Link, isIncluded func(Link) bool) []Link {
-	if end := slices.IndexFunc(links, func(link Link) bool { return !isIncluded(link) }); end >= 0 {
-		return links[:end]
+// isRepeated reports whether the file needs nothing more at and below the block id. With another scope, it may need other children than before.
+func (c *CAR) isRepeated(ctx context.Context, id cid.Cid) bool {
+	if _, isInline := getInlineBlock(id); isInline || c.options.HasDuplicates || c.options.Scope != ScopeAll {
+		return false
 	}
-	return links
-}
-
-func (c *CAR) fetchWhole(ctx context.Context, link Link) carBlock {
-	data, err := c.source.fetchBlock(ctx, link.CID)
-	return carBlock{id: link.CID, data: data, err: err}
-}
-
-// fetchWithChildren is fetchIfSmall, and also reads the first children, so that a small directory needs no round trip of its own.
-func (c *CAR) fetchWithChildren(ctx context.Context, link Link) carBlock {
-	block := c.fetchIfSmall(ctx, link)
-	if block.err != nil || link.CID.Type() != cid.DagProtobuf {
-		return block
-	}
-	links, _ := decodeLinks(block.id, block.data) // listLinks reports the error.
-	links = slices.DeleteFunc(links[:min(len(links), childAheadCount)], c.isLargeRaw)
-	block.children = map[cid.Cid][]byte{}
-	_ = visitInOrder(links, childAheadCount, func(link Link) carBlock { return c.fetchIfSmall(ctx, link) }, func(_ Link, child carBlock) error {
-		if child.err == nil {
-			block.children[child.id] = child.data
-		}
-		return nil
-	})
-	return block
-}
-
-func (c *CAR) fetchIfSmall(ctx context.Context, link Link) carBlock {
-	if data, isFetched := c.source.fetchSmall(ctx, link.CID); isFetched {
-		return carBlock{id: link.CID, data: data}
-	}
-	return carBlock{id: link.CID, err: errNotFetched}
+	isWritten, _ := c.output.Has(ctx, id.KeyString()) // It fails only for a malformed CID.
+	return isWritten || c.queue.isQueued[id]
 }
 
 func (c *CAR) writeAll(ctx context.Context, block carBlock, depth int) error {
-	isWritten := func(id cid.Cid) bool {
-		if _, isInline := getInlineBlock(id); isInline || c.options.HasDuplicates {
-			return false
-		}
-		isPresent, _ := c.output.Has(ctx, id.KeyString()) // It fails only for a malformed CID.
-		return isPresent
-	}
-	if isWritten(block.id) {
-		return nil
-	}
 	return c.writeBlockAndLinks(ctx, block, depth,
-		func(links []Link) []Link {
-			return slices.DeleteFunc(links, func(link Link) bool { return isWritten(link.CID) })
-		},
-		func(_ int, child carBlock) error { return c.writeAll(ctx, child, depth+1) })
+		func(links []Link) []Link { return links }, func(_ int, child carBlock) error { return c.writeAll(ctx, child, depth+1) })
 }
 
 // decodeMetadata returns nil unless block is UnixFS in dag-pb.

@@ -82,7 +82,7 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 		return 0, err
 	}
 	slotCount := int64(min(max(options.DescriptorCount/6, 1), exportConcurrency)) // Opening a file also opens its directory.
-	source, stopPrefetcher := entry.source.startPrefetcher(ctx, entry.node, true)
+	source, stopPrefetcher := entry.source.startPrefetcher(ctx, entry.CID, entry.node.RawData(), prefetchOptions{isRecursive: true})
 	defer stopPrefetcher()
 	entry.source = source
 	x := &exporter{

@@ -22,7 +22,7 @@ type ListedEntry struct {
 
 // ListEntries visits the entries of a directory in ascending order of name and, if isRecursive, those below each. It fetches no raw block.
 func (e Entry) ListEntries(ctx context.Context, isRecursive bool, visit func(ListedEntry) error, onFailure FailureHandler) error {
-	source, stop := e.source.startPrefetcher(ctx, e.node, isRecursive)
+	source, stop := e.source.startPrefetcher(ctx, e.CID, e.node.RawData(), prefetchOptions{isRecursive: isRecursive})
 	defer stop()
 	e.source = source
 	return e.listBelow(ctx, "", isRecursive, 0, visit, onFailure)

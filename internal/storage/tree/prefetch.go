@@ -8,7 +8,6 @@ import (
 
 	"github.com/ipfs/boxo/ipld/unixfs"
 	"github.com/ipfs/go-cid"
-	ipld "github.com/ipfs/go-ipld-format"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
@@ -16,26 +15,39 @@ import (
 // Unless the walk waits for it, a read starts only below prefetchConcurrency reads in progress and maxPrefetchedBytes held.
 const prefetchConcurrency, maxPrefetchedBytes = 256, 64 << 20
 
+// orderIndexBytes is the size of one index in prefetchedBlock.order.
+const orderIndexBytes = 4
+
 // shardIndexLength is the length of the name of a link to a shard, with shardLinkCount links in each.
 const shardIndexLength = 2
 
-// prefetcher reads the dag-pb blocks below those that a walk has fetched, ahead of it and in batches. Otherwise each directory would take a round trip.
+// prefetchOptions describes a walk.
+type prefetchOptions struct {
+	// isRecursive is false for a walk over the root blocks of one directory's entries.
+	isRecursive bool
+	// skipsRepeats is true if the walk fetches no block twice.
+	skipsRepeats bool
+}
+
+// prefetcher reads the blocks that can have links below those that a walk has fetched, ahead of it and in batches. Otherwise each directory would take a round trip.
 // It never fails: the walk fetches a block itself if the prefetcher lacks it.
 type prefetcher struct {
 	ctx    context.Context
 	source Source
-	// isRecursive is false for a walk over the root blocks of one directory's entries.
-	isRecursive bool
+	prefetchOptions
 
 	mutex sync.Mutex // Protects the fields below, and those of their blocks.
 	// blockByKey has the blocks that the walk has not taken, and queue those that startReads has not reached.
 	blockByKey             map[record.Key]*prefetchedBlock
 	queue                  prefetchQueue
 	activeCount, heldBytes int
+	// isTaken is used only with skipsRepeats.
+	isTaken map[record.Key]bool
 }
 
 type prefetchedBlock struct {
-	key record.Key
+	key   record.Key
+	codec uint64
 	// order has the index of each link from the root, so that it sorts depth first.
 	order string
 	// isLast is true if the walk does not follow the block's links.
@@ -47,25 +59,25 @@ type prefetchedBlock struct {
 
 func (b *prefetchedBlock) getCost() int { return minBlockCost + len(b.order) + len(b.data) }
 
-// startPrefetcher returns s with a prefetcher for a depth-first walk below root or, if that is nil, below the first block that the walk fetches.
-func (s Source) startPrefetcher(ctx context.Context, root ipld.Node, isRecursive bool) (_ Source, stop func()) {
+// startPrefetcher returns s with a prefetcher for a depth-first walk below root. rootData is nil if the walk has yet to fetch root.
+func (s Source) startPrefetcher(ctx context.Context, root cid.Cid, rootData []byte, options prefetchOptions) (_ Source, stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	if s.FetchSmall != nil {
-		s.prefetcher = &prefetcher{ctx: ctx, source: s, isRecursive: isRecursive, blockByKey: map[record.Key]*prefetchedBlock{}}
-		if root != nil && root.Cid().Type() == cid.DagProtobuf {
-			s.prefetcher.addChildren(&prefetchedBlock{}, root.RawData())
-		}
+		s.prefetcher = &prefetcher{ctx: ctx, source: s, prefetchOptions: options, blockByKey: map[record.Key]*prefetchedBlock{}, isTaken: map[record.Key]bool{}}
+		s.prefetcher.addChildren(&prefetchedBlock{codec: root.Type()}, rootData)
 	}
 	return s, stop
 }
 
-// fetchProtobuf is Fetch for a dag-pb block.
-func (s Source) fetchProtobuf(ctx context.Context, key record.Key) ([]byte, error) {
-	if s.prefetcher == nil {
+// fetchWithCodec is Fetch through the prefetcher, if there is one.
+func (s Source) fetchWithCodec(ctx context.Context, key record.Key, codec uint64) ([]byte, error) {
+	if s.prefetcher == nil || codec == cid.Raw {
 		return s.Fetch(ctx, key)
 	}
 	block := s.prefetcher.takeBlock(key)
-	if block.data != nil {
+	if block == nil {
+		block = &prefetchedBlock{codec: codec, isLast: !s.prefetcher.isRecursive}
+	} else if block.data != nil {
 		return block.data, nil
 	}
 	data, err := s.Fetch(ctx, key)
@@ -73,13 +85,16 @@ func (s Source) fetchProtobuf(ctx context.Context, key record.Key) ([]byte, erro
 	return data, err
 }
 
-// takeBlock waits for the read of key, which it starts if that is only queued. The result has no data if key was not queued.
+// takeBlock waits for the read of key, which it starts if that is only queued. It returns nil if key was not queued.
 func (p *prefetcher) takeBlock(key record.Key) *prefetchedBlock {
 	p.mutex.Lock()
+	if p.skipsRepeats {
+		p.isTaken[key] = true
+	}
 	block := p.blockByKey[key]
 	if delete(p.blockByKey, key); block == nil {
 		p.mutex.Unlock()
-		return &prefetchedBlock{isLast: !p.isRecursive}
+		return nil
 	}
 	p.startRead(block)
 	p.mutex.Unlock()
@@ -91,13 +106,13 @@ func (p *prefetcher) takeBlock(key record.Key) *prefetchedBlock {
 	return block
 }
 
-// addChildren queues the dag-pb blocks that parent, whose content is data, links to.
+// addChildren queues the blocks that parent, whose content is data, links to, except raw ones.
 func (p *prefetcher) addChildren(parent *prefetchedBlock, data []byte) {
 	children := p.listChildren(parent, data)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, child := range children {
-		if p.blockByKey[child.key] == nil && len(p.queue)*child.getCost() < maxPrefetchedBytes {
+		if p.blockByKey[child.key] == nil && !p.isTaken[child.key] && len(p.queue)*child.getCost() < maxPrefetchedBytes {
 			p.blockByKey[child.key] = child
 			heap.Push(&p.queue, child)
 		}
@@ -105,22 +120,28 @@ func (p *prefetcher) addChildren(parent *prefetchedBlock, data []byte) {
 	p.startReads()
 }
 
-// listChildren scans data up to its first defect, because decoding it would take most of the walk's time once more.
+// listChildren leaves a defect for the walk to report. It only scans a dag-pb block, because decoding takes most of a walk's time.
 func (p *prefetcher) listChildren(parent *prefetchedBlock, data []byte) (children []*prefetchedBlock) {
-	if parent.isLast {
-		return nil
-	}
-	metadata, err := unixfs.FSNodeFromBytes(findProtobufData(data))
-	isShard := err == nil && metadata.Type() == unixfs.THAMTShard
-	for link := range iterateProtobufFields(data, linksFieldNumber) {
-		id, err := cid.Cast(findProtobufField(link, hashFieldNumber))
-		if err != nil || id.Type() != cid.DagProtobuf {
-			continue
-		}
-		if key, err := ExtractKey(id); err == nil {
-			leadsToShard := isShard && len(findProtobufField(link, nameFieldNumber)) == shardIndexLength
+	addChild := func(id cid.Cid, leadsToShard bool) {
+		if key, err := ExtractKey(id); err == nil && id.Type() != cid.Raw {
 			order := binary.BigEndian.AppendUint32([]byte(parent.order), uint32(len(children)))
-			children = append(children, &prefetchedBlock{key: key, order: string(order), isLast: !p.isRecursive && !leadsToShard})
+			children = append(children, &prefetchedBlock{key: key, codec: id.Type(), order: string(order), isLast: !p.isRecursive && !leadsToShard})
+		}
+	}
+	switch decoder := decoderByCodec[parent.codec]; {
+	case parent.isLast || len(parent.order) > orderIndexBytes*maxBlockDepth:
+	case parent.codec == cid.DagProtobuf:
+		metadata, err := unixfs.FSNodeFromBytes(findProtobufData(data))
+		isShard := err == nil && metadata.Type() == unixfs.THAMTShard
+		for link := range iterateProtobufFields(data, linksFieldNumber) {
+			if id, err := cid.Cast(findProtobufField(link, hashFieldNumber)); err == nil {
+				addChild(id, isShard && len(findProtobufField(link, nameFieldNumber)) == shardIndexLength)
+			}
+		}
+	case decoder != nil:
+		links, _ := decodeDataModelLinks(decoder, data)
+		for _, link := range links {
+			addChild(link.CID, false)
 		}
 	}
 	return children

@@ -55,18 +55,18 @@ func TestPrefetcherReadsOnlyWhatTheWalkNeedsAndChangesNoResult(t *testing.T) {
 	}
 }
 
-// FuzzPrefetcherListChildren checks that the scan of a block finds the dag-pb children that its decoder finds.
+// FuzzPrefetcherListChildren checks that the scan of a block finds the children that its decoder finds.
 func FuzzPrefetcherListChildren(f *testing.F) {
 	store := memoryStore{}
 	f.Add(store.addNode([]byte{8, 1}, namedNode{"a", store.addNode(nil)}).RawData())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var actual, expected []record.Key
-		for _, child := range (&prefetcher{}).listChildren(&prefetchedBlock{}, data) {
+		for _, child := range (&prefetcher{}).listChildren(&prefetchedBlock{codec: cid.DagProtobuf}, data) {
 			actual = append(actual, child.key)
 		}
 		links, err := decodeLinks(must(merkledag.V1CidPrefix().Sum(data)), data)
 		for _, link := range links {
-			if key, err := ExtractKey(link.CID); err == nil && link.CID.Type() == cid.DagProtobuf {
+			if key, err := ExtractKey(link.CID); err == nil && link.CID.Type() != cid.Raw {
 				expected = append(expected, key)
 			}
 		}

@@ -25,9 +25,12 @@ type Blocks struct {
 // WalkBlocks visits the entry id, which is labelled path, and every entry below it, in ascending order of name, except one without any record.
 // It reads only blocks that can have links, and continues after an entry that is unreadable.
 func (s Source) WalkBlocks(ctx context.Context, id cid.Cid, path string, visit func(Blocks) error) error {
-	s, stop := s.startPrefetcher(ctx, nil, true)
+	s, stop := s.startPrefetcher(ctx, id, nil, prefetchOptions{isRecursive: true})
 	defer stop()
-	return walkEntry(ctx, s.fetchProtobuf, collectBlocks(ctx, s.fetchProtobuf, id, path), 0, visit)
+	fetch := func(ctx context.Context, key record.Key) ([]byte, error) {
+		return s.fetchWithCodec(ctx, key, cid.DagProtobuf)
+	}
+	return walkEntry(ctx, fetch, collectBlocks(ctx, fetch, id, path), 0, visit)
 }
 
 // collectedEntry has the blocks of an entry and, for a directory, its links.
