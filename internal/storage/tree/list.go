@@ -43,7 +43,7 @@ func (e Entry) listBelow(
 		err   error
 	}
 	isDescribed := func(link Link) bool { return link.CID.Type() == cid.Raw && link.Size > 0 } // Some programs leave every size at zero.
-	return visitInOrderUnless(isDescribed, links, walkAheadCount, func(link Link) resolved {
+	return visitInOrder(isDescribed, links, walkAheadCount, func(link Link) resolved {
 		if isDescribed(link) {
 			return resolved{entry: Entry{CID: link.CID, Kind: KindFile, Size: int64(link.Size)}}
 		}

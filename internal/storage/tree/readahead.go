@@ -1,13 +1,8 @@
 package tree
 
 // visitInOrder calls visit with each of items and the result of prepare for it, in order, until visit fails.
-// prepare runs concurrently for up to aheadCount items, and may outlast an error.
-func visitInOrder[Item, Result any](items []Item, aheadCount int, prepare func(Item) Result, visit func(Item, Result) error) error {
-	return visitInOrderUnless(func(Item) bool { return false }, items, aheadCount, prepare, visit)
-}
-
-// visitInOrderUnless is visitInOrder, except that an item for which isImmediate is true needs no goroutine, because prepare does not block.
-func visitInOrderUnless[Item, Result any](
+// prepare runs concurrently for up to aheadCount items, and may outlast an error. It gets no goroutine for an item that isImmediate accepts.
+func visitInOrder[Item, Result any](
 	isImmediate func(Item) bool, items []Item, aheadCount int, prepare func(Item) Result, visit func(Item, Result) error,
 ) error {
 	results := make([]chan Result, min(aheadCount, len(items)))

@@ -60,7 +60,7 @@ func walkEntry(ctx context.Context, fetch Fetch, entry collectedEntry, depth int
 	case entry.Err != nil:
 		return fmt.Errorf("%q: %w", entry.Path, entry.Err)
 	}
-	return visitInOrderUnless(func(link Link) bool { return link.CID.Type() == cid.Raw }, entry.links, walkAheadCount,
+	return visitInOrder(func(link Link) bool { return link.CID.Type() == cid.Raw }, entry.links, walkAheadCount,
 		func(link Link) collectedEntry { return collectBlocks(ctx, fetch, link.CID, entry.Path+"/"+link.Name) },
 		func(_ Link, child collectedEntry) error { return walkEntry(ctx, fetch, child, depth+1, visit) })
 }
