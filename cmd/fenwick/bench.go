@@ -286,13 +286,14 @@ func addBenchPeakFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	flags.BoolVar(&churn.IsCold, "cold", false, coldUsage)
 	addDeploymentFlags(flags, &deployment)
 	startSeconds := flags.Int64("start-at", 0, "with --gateway, the Unix `time` in seconds at which the load starts (default: after the preload)")
+	uploadLogPath := flags.String("upload-log", "", "with --gateway, a CSV `file` for the Unix time, the latency in seconds and the error of each upload")
 	return func() bench.Benchmark {
 		if len(deployment.Gateways) == 0 {
 			return churn
 		}
 		return bench.Load{
 			Deployment: deployment, RecordCount: churn.RecordCount, Rates: churn.Rates, Duration: churn.Duration,
-			StartTime: time.Unix(*startSeconds, 0), MaxReadMilliseconds: bench.MaxChurnReadMilliseconds,
+			StartTime: time.Unix(*startSeconds, 0), MaxReadMilliseconds: bench.MaxChurnReadMilliseconds, UploadLogPath: *uploadLogPath,
 		}
 	}
 }

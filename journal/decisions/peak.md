@@ -90,3 +90,8 @@ fenwick bench churn --nodes 220 --records 4400 --read-rate 440 --upload-rate 110
 The last run with the hedge also had twice the p50, so other work probably disturbed it. A cost of the hedge under overload is not ruled out: 1,000 nodes had 2,545 uploads/s before it, and 2,116 and 1,709 with it and other changes.
 
 The failures are the same with and without. They are not caused by forwarding: their groups have 3 members down for longer than the 5 s of retries ([failed-uploads.md](failed-uploads.md)).
+
+## Second series: 32 rings, `hour` = 10m
+
+**The question**, which one machine with 32 cores cannot answer: do 1,000 nodes on 64 cores carry 15,000 uploads a second, also while a whole machine loses power, at twice that load, and without warm connections?
+60 nodes on 4 cores need 2.1 ms for a forwarded upload, but have a sixteenth of the connections, no faults and no network.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -111,8 +112,14 @@ func TestLoadChecksDeploymentThroughGateways(t *testing.T) {
 		t.Fatal(err)
 	}
 	deployment := Deployment{Gateways: []string{nodes[0].Gateway, nodes[4].Gateway + "/"}, NetworkPath: cluster.GetNetworkPath()}
-	report, err := runBenchmark(t, Load{Deployment: deployment, RecordCount: 100, Rates: Rates{Reads: 100, Uploads: 25}, Duration: 200 * time.Millisecond})
+	logPath := filepath.Join(t.TempDir(), "uploads.csv")
+	report, err := runBenchmark(t, Load{
+		Deployment: deployment, RecordCount: 100, Rates: Rates{Reads: 100, Uploads: 25}, Duration: 200 * time.Millisecond, UploadLogPath: logPath,
+	})
 	requireError(t, err, "")
+	if rows, err := os.ReadFile(logPath); err != nil || !regexp.MustCompile(`^(\d{10}\.\d{3},\d+\.\d{4},\n){5,}$`).Match(rows) {
+		t.Errorf("the upload log is %q with error %v, expected at least 5 rows without an error", rows, err)
+	}
 	if checked, members := report.GetFigure("checked_node_count"), report.GetFigure("active_member_count"); checked != 2 || members != 8 {
 		t.Errorf("checked %v of %v members, expected 2 of 8", checked, members)
 	}

@@ -27,6 +27,8 @@ type Load struct {
 	StartTime time.Time
 	// MaxReadMilliseconds, unless zero, is the read p99 above which the run is void.
 	MaxReadMilliseconds float64
+	// UploadLogPath, unless empty, names the file of an uploadLog.
+	UploadLogPath string
 }
 
 // Validate implements Benchmark.
@@ -69,10 +71,21 @@ func (l Load) run(ctx context.Context, s *session) error {
 }
 
 // measureRequests applies the load, and reports what the clients have seen.
-func (l Load) measureRequests(ctx context.Context, s *session) error {
+func (l Load) measureRequests(ctx context.Context, s *session) (err error) {
 	s.printProgress("%.0f reads/s and %.0f uploads/s for %v", l.Rates.Reads, l.Rates.Uploads, l.Duration)
 	foreground, outcomes := s.newMixedTraffic(l.Rates), &overloadCounts{}
 	foreground.observeUpload = outcomes.addResult
+	if l.UploadLogPath != "" {
+		log, createError := createUploadLog(l.UploadLogPath)
+		if createError != nil {
+			return createError
+		}
+		defer func() { err = errors.Join(err, log.close()) }()
+		foreground.observeUpload = func(latency time.Duration, err error) {
+			outcomes.addResult(latency, err)
+			log.addResult(latency, err)
+		}
+	}
 	startedAt, generatorSeconds := time.Now(), getOwnCPUSeconds()
 	reads, uploads, err := s.runTraffic(ctx, "", foreground, func() error {
 		_, err := s.readMissingKeys(ctx, "", l.Rates.Reads/readsPerMissingRead, func() error { return sleep(ctx, l.Duration) })

@@ -1,15 +1,15 @@
 package wire
 
 import (
-	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/pairwise"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
-// WriteReply is a receipt. An unsigned one without a credit has no header.
+// WriteReply is a receipt. One without a tag or a credit has no header.
 type WriteReply struct {
 	_ struct{} `cbor:",toarray"`
-	// Signature is zero unless the mode is WriteSigned.
-	Signature identity.Signature
+	// Tag is zero unless the mode is WriteTagged.
+	Tag pairwise.Tag
 	// CreditBytes, unless zero, bounds the writes for which the sender may await this peer's receipts.
 	CreditBytes uint32
 }

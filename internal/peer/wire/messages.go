@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/pairwise"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -128,9 +129,9 @@ type WriteMode uint8
 const (
 	// WriteDirect asks for a receipt, which the connection authenticates.
 	WriteDirect WriteMode = iota
-	// WriteSigned asks for a signed receipt.
-	WriteSigned
-	// WriteForward asks the receiver to collect the group's signed receipts.
+	// WriteTagged asks for a receipt with a tag for Write.Verifier.
+	WriteTagged
+	// WriteForward asks the receiver to collect the group's tagged receipts.
 	WriteForward
 	// WriteCopy sends a new record to a joining member, which gives no receipt.
 	WriteCopy
@@ -142,12 +143,14 @@ type Write struct {
 	Key   record.Key
 	Group placement.GroupID
 	Mode  WriteMode
-	// Nonce makes signed receipts fresh.
+	// Nonce makes tagged receipts fresh.
 	Nonce uint64
 	// Scatter, unless zero, identifies the parts, and replaces the body.
 	Scatter Scatter
 	// Origin is nil unless the write is forwarded, and its uploader or a forwarder has an allowance.
 	Origin *Origin
+	// Verifier is the key of the entry node if the write is forwarded, and otherwise zero.
+	Verifier identity.PublicKey
 }
 
 // Scatter identifies one transfer of a record of Size bytes in parts of PartSize bytes.
@@ -184,12 +187,12 @@ type WritePart struct {
 
 // Receipt is a member's statement that it has durably stored a record.
 type Receipt struct {
-	_         struct{} `cbor:",toarray"`
-	Signer    placement.Position
-	Signature identity.Signature
+	_      struct{} `cbor:",toarray"`
+	Member placement.Position
+	Tag    pairwise.Tag
 }
 
-// ForwardReply has a write quorum of signed receipts.
+// ForwardReply has a write quorum of tagged receipts.
 type ForwardReply struct {
 	_        struct{} `cbor:",toarray"`
 	Receipts []Receipt

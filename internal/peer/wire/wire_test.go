@@ -87,16 +87,16 @@ func TestRecordBatch(t *testing.T) {
 
 func TestByteArraysAreByteStringsOfExactLength(t *testing.T) {
 	type untypedReceipt struct {
-		_                 struct{} `cbor:",toarray"`
-		Signer, Signature []byte
+		_           struct{} `cbor:",toarray"`
+		Member, Tag []byte
 	}
-	receipt := Receipt{Signer: [32]byte{1, 31: 2}, Signature: [64]byte{3, 63: 4}}
-	untyped := untypedReceipt{Signer: receipt.Signer[:], Signature: receipt.Signature[:]}
+	receipt := Receipt{Member: [32]byte{1, 31: 2}, Tag: [32]byte{3, 31: 4}}
+	untyped := untypedReceipt{Member: receipt.Member[:], Tag: receipt.Tag[:]}
 	message := Encode(StatusOK, &untyped)
 	if decoded, err := Decode[Receipt](message); err != nil || *decoded != receipt || !bytes.Equal(Encode(StatusOK, decoded).Header, message.Header) {
 		t.Errorf("receipt decoded as %v with error %v, expected %v and the same encoding", decoded, err, receipt)
 	}
-	untyped.Signer = untyped.Signer[1:]
+	untyped.Member = untyped.Member[1:]
 	if _, err := Decode[Receipt](Encode(StatusOK, &untyped)); err == nil {
 		t.Error("a position of 31 bytes was accepted")
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/pairwise"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/bulk"
 	"github.com/fenwick-commons/fenwick/internal/peer/flow"
@@ -28,7 +29,7 @@ import (
 // Options are experiment switches. The zero value is the default.
 type Options struct {
 	// WritePath is "fanout" or "forward", for records of up to 64 KiB. By default the entry node fans out when it has connections to the group, and
-	// forwards otherwise. Forwarding always saves the entry node's uplink, but costs signatures and a hop;
+	// forwards otherwise. Forwarding always saves the entry node's uplink, but costs a hop;
 	// choose it for an entry node on a slow link. See journal/decisions/write-path.md.
 	WritePath WritePath `toml:"write_path"`
 	// AlwaysRelayMisses has another member collect the answers for a missing key, even in a small network or with connections to all.
@@ -73,6 +74,7 @@ type Service struct {
 	Config
 	// Stage has the batches that peers are fetching.
 	Stage            *bulk.Stage
+	authenticator    *pairwise.Authenticator
 	downloader       *bulk.Downloader
 	refused          refusedRecords
 	replacements     replacementTable
@@ -120,7 +122,7 @@ type Service struct {
 // New returns a service that answers requests, but starts no background task until Start.
 func New(config Config) *Service {
 	s := &Service{
-		Config: config, cache: newRecordCache(config.Options.CacheBytes),
+		Config: config, authenticator: pairwise.NewAuthenticator(config.Key), cache: newRecordCache(config.Options.CacheBytes),
 		uploads: uploadTable{runtime: config.Runtime}, wholeReads: sched.NewSemaphore(config.Runtime, maxWholeReadCount),
 		uplink:        flow.NewLink(config.Runtime, config.Client, initialUplinkBytes),
 		downlink:      flow.NewLink(config.Runtime, config.Client, initialDownlinkBytes),

@@ -59,7 +59,7 @@ func (s *Service) WriteRecord(item record.Record) (api.WriteResult, error) {
 	}
 	result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
 	for index := range receipts {
-		result.Replicas[index] = receipts[index].Signer
+		result.Replicas[index] = receipts[index].Member
 	}
 	return result, nil
 }
@@ -238,13 +238,13 @@ func (s *Service) collectReceipts(view *membership.View, current *attempt, heade
 		if reply.GetStatus() != wire.StatusOK {
 			continue
 		}
-		receipt := wire.Receipt{Signer: reply.Peer.Position()}
-		if header.Mode == wire.WriteSigned {
-			signed, _ := rpc.Decode[wire.WriteReply](reply)
-			if signed == nil {
+		receipt := wire.Receipt{Member: reply.Peer.Position()}
+		if header.Mode == wire.WriteTagged {
+			tagged, _ := rpc.Decode[wire.WriteReply](reply)
+			if tagged == nil {
 				continue
 			}
-			receipt.Signature = signed.Signature
+			receipt.Tag = tagged.Tag
 		}
 		receipts = append(receipts, receipt)
 	}
@@ -354,7 +354,7 @@ func (s *Service) forwardWrite(item record.Record, deadline sched.Instant) ([]wi
 		}
 		s.Stage.YieldUplink(len(item.Data))
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
-		header.Origin = s.SignOrigin(item.Key, members)
+		header.Origin, header.Verifier = s.SignOrigin(item.Key, members), s.Key.Public()
 		reply := s.callForwarders(members, buildWholeWrite(header, item.Data), ticket, deadline)
 		if reply.GetStatus() != wire.StatusNoReply {
 			ticket.Complete()
@@ -389,7 +389,7 @@ func (s *Service) handleForwardedWrite(view *membership.View, group placement.Gr
 		return wire.StatusBusy.NewReply()
 	}
 	defer ticket.Close()
-	header.Mode = wire.WriteSigned
+	header.Mode = wire.WriteTagged
 	current := &attempt{group: group, deadline: s.Runtime.Now().Add(firstAttemptTimeout), queuedDeadline: now.Add(forwardTimeout), ticket: ticket}
 	receipts := s.collectReceipts(view, current, header, data)
 	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
@@ -459,8 +459,8 @@ func (s *Service) chooseForwarders(view *membership.View, key record.Key) (place
 func (s *Service) verifyReceipts(header *wire.Write, members []*identity.Member, candidates []wire.Receipt) (receipts []wire.Receipt) {
 	message := s.buildReceiptMessage(header)
 	for _, member := range members {
-		index := slices.IndexFunc(candidates, func(receipt wire.Receipt) bool { return receipt.Signer == member.Position() })
-		if index >= 0 && member.Certificate.PublicKey.Verify(message, candidates[index].Signature) {
+		index := slices.IndexFunc(candidates, func(receipt wire.Receipt) bool { return receipt.Member == member.Position() })
+		if index >= 0 && s.authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag) {
 			receipts = append(receipts, candidates[index])
 		}
 	}
@@ -493,10 +493,13 @@ func (s *Service) HandleWrite(sender *identity.Member, header *wire.Write, data 
 	if status == wire.StatusOK && header.Mode != wire.WriteCopy {
 		status = s.decideReceipt(header.Key, header.Group)
 	}
-	if status == wire.StatusOK && (header.Mode == wire.WriteSigned || creditBytes > 0) {
+	if status == wire.StatusOK && (header.Mode == wire.WriteTagged || creditBytes > 0) {
 		receipt := wire.WriteReply{CreditBytes: uint32(creditBytes)}
-		if header.Mode == wire.WriteSigned {
-			receipt.Signature = s.Key.Sign(s.buildReceiptMessage(header))
+		if header.Mode == wire.WriteTagged {
+			var err error
+			if receipt.Tag, err = s.authenticator.ComputeTag(header.Verifier, s.buildReceiptMessage(header)); err != nil {
+				return wire.StatusMalformed.NewReply()
+			}
 		}
 		return wire.Encode(wire.StatusOK, &receipt)
 	}

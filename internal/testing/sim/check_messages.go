@@ -42,7 +42,7 @@ func (s *simulation) observeSend(packet *simnet.Packet) {
 	status, request := wire.Status(packet.Message.Kind), packet.Request.Message
 	switch method := getMethod(packet); {
 	case method == wire.MethodWrite && status == wire.StatusOK:
-		if write, err := wire.Decode[wire.Write](request); err == nil && (write.Mode == wire.WriteDirect || write.Mode == wire.WriteSigned) {
+		if write, err := wire.Decode[wire.Write](request); err == nil && (write.Mode == wire.WriteDirect || write.Mode == wire.WriteTagged) {
 			s.counts["receipts"]++
 			s.checkPossession(CheckDurableReceipt, sender, write.Key, deliveredAt)
 		}

@@ -151,7 +151,7 @@ func TestReceiptNeedsMatchingHash(t *testing.T) {
 	})
 }
 
-func TestForwardedReceiptsNeedValidSignatures(t *testing.T) {
+func TestForwardedReceiptsNeedValidTags(t *testing.T) {
 	t.Parallel()
 	for name, isValid := range map[string]bool{"valid": true, "invalid": false} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
@@ -165,7 +165,7 @@ func TestForwardedReceiptsNeedValidSignatures(t *testing.T) {
 				if forwarded, err := wire.Decode[wire.ForwardReply](packet.Message); err != nil {
 					packet.Message = wire.StatusRefused.NewReply()
 				} else if !isValid {
-					forwarded.Receipts[0].Signature[0] ^= 1
+					forwarded.Receipts[0].Tag[0] ^= 1
 					packet.Message = wire.Encode(wire.StatusOK, forwarded)
 				}
 			})

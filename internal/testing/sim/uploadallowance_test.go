@@ -37,13 +37,13 @@ func TestHoldersRefuseAModifiedNode(t *testing.T) {
 	t.Parallel()
 	buildWrite := func(mode wire.WriteMode) func(*guardFixture, record.Record) transport.Message {
 		return func(f *guardFixture, item record.Record) transport.Message {
-			request := wire.Encode(wire.MethodWrite, &wire.Write{Key: item.Key, Group: f.computeGroupID(), Mode: mode})
+			request := wire.Encode(wire.MethodWrite, &wire.Write{Key: item.Key, Group: f.computeGroupID(), Mode: mode, Verifier: f.getFarthest().certificate.PublicKey})
 			request.Body = item.Data
 			return request
 		}
 	}
 	for name, buildRequest := range map[string]func(*guardFixture, record.Record) transport.Message{
-		"direct": buildWrite(wire.WriteDirect), "signed": buildWrite(wire.WriteSigned), "batch": (*guardFixture).buildWriteBatch,
+		"direct": buildWrite(wire.WriteDirect), "tagged": buildWrite(wire.WriteTagged), "batch": (*guardFixture).buildWriteBatch,
 	} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			modified, acceptedCount := f.joinWithAllowance(placement.Position(f.saved.Key)), 0

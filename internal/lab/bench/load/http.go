@@ -41,7 +41,7 @@ type StatusError struct {
 	Body string
 }
 
-func (e *StatusError) Error() string { return fmt.Sprintf("HTTP status %d: %.200s", e.Code, e.Body) }
+func (e *StatusError) Error() string { return fmt.Sprintf("HTTP status %d: %.1000s", e.Code, e.Body) }
 
 // ConnectionPool sends HTTP/1.1 requests over kept-alive connections, on the calling goroutine.
 // http.Transport passes each request through two more goroutines, which takes CPU from the nodes under test.
