@@ -10,7 +10,7 @@ func init() {
 			{"protocol/replication/write.go", "awaitsDisks := isLate &&", "awaitsDisks := false &&"},
 		}},
 		{"a forwarded write holds the uplink during fsync", detectByTest("testing/sim", test+"forwarded writes"), []edit{
-			{"protocol/replication/write.go", "ticket.Complete() // The forwarder", "// The forwarder"},
+			{"protocol/replication/forward.go", "ticket.Complete() // The forwarder", "// The forwarder"},
 		}},
 		{"a read holds the downlink during a disk read", detectByTest("testing/sim", test+"slow reads"), []edit{
 			{"protocol/replication/read.go", "request.OnSlowHandler = onSlowHandler", "_ = onSlowHandler"},

@@ -18,7 +18,7 @@ func init() {
 			{"protocol/replication/write.go", "record.ComputeKey(data) != header.Key", "false"},
 		}},
 		{"no verification of forwarded receipts", detectByTest("testing/sim", "TestForwardedReceiptsNeedValidTags/invalid"), []edit{
-			{"protocol/replication/write.go", "s.authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag)", "message != nil"},
+			{"protocol/replication/forward.go", "s.authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag)", "message != nil"},
 		}},
 		{"vote without a lease", detectByTest("testing/sim", "TestVotePreconditions/lease"), []edit{
 			{"protocol/membership/standing.go", "s.HasLease(now) && s.Ledger.GetState(keys).MayVote()", "s.Ledger.GetState(keys).MayVote()"},

@@ -51,6 +51,8 @@ type Link struct {
 	runtime      sched.Runtime
 	initialBytes int
 	network      Network
+	// isEndToEnd is set by NewEndToEndLink.
+	isEndToEnd bool
 
 	mutex  sync.Mutex // protects the fields below, and those of each Ticket and path
 	window window
@@ -63,6 +65,8 @@ type Link struct {
 	// About 5 of 6 messages take less than tailLatency.
 	tailLatency time.Duration
 	probedAt    sched.Instant
+	// queuedSince is 0 unless the smoothed latency of an end-to-end link exceeds its allowed delay.
+	queuedSince sched.Instant
 	// activeCount counts the tickets with bytes in flight. isBacklogged lasts until there is none.
 	activeCount  int
 	isBacklogged bool
@@ -109,7 +113,7 @@ func (l *Link) enqueue(ticket *Ticket) (isWaiting bool) {
 	now := l.runtime.Now()
 	l.window.expireSamples(now)
 	ticket.arrivedAt = now
-	if l.window.inFlightBytes > 0 && !l.window.hadWaiters(now) { // An overload inflates the round trip.
+	if l.window.inFlightBytes > 0 && !l.window.hadWaiters(now) && !l.isEndToEnd { // An overload inflates the round trip.
 		l.window.targetDelay = min(minTargetDelay+targetRoundTripCount*l.network.GetBaseRoundTrip(), maxTargetDelay)
 	}
 	if ticket.refusal = ticket.joinPaths(now); ticket.refusal != nil {
@@ -134,7 +138,7 @@ func (l *Link) enqueue(ticket *Ticket) (isWaiting bool) {
 
 // hasRoom scales the initial window, which assumes a link of the node's own. Each byte of a scatter crosses a group's links, which may be as slow.
 func (l *Link) hasRoom(now sched.Instant, ticket *Ticket) bool {
-	if l.window.inFlightBytes == 0 {
+	if l.window.inFlightBytes == 0 || l.isEndToEnd && !l.hasStandingQueue(now) {
 		return true
 	}
 	initialBytes := time.Duration(l.initialBytes) * ToleratedCongestion / max(l.network.GetCongestion(), ToleratedCongestion)
@@ -148,7 +152,9 @@ func (l *Link) hasRoom(now sched.Instant, ticket *Ticket) bool {
 func (l *Link) acceptWaiter(now sched.Instant, ticket *Ticket) bool {
 	linkDelay, groupDelay := l.window.estimateDelay(now), ticket.estimateGroupDelay(now)
 	timeout := ticket.deadline.Sub(now) + now.Sub(ticket.arrivedAt)/graceDivisor
-	switch isSettled := ticket.arrivedAt.Sub(l.window.waitingSince) >= settlingDuration; {
+	switch isSettled := ticket.arrivedAt.Sub(l.window.waitingSince) >= settlingDuration || l.isEndToEnd; {
+	case l.isEndToEnd && ticket.decided == nil:
+		linkDelay, timeout = l.window.getDrainTime(l.window.inFlightBytes+l.window.waitingBytes), min(timeout, maxEndToEndDelay)
 	case isSettled && ticket.decided == nil && len(l.waiters) > 0:
 		timeout = timeout * 2 / 3
 	case isSettled && ticket.decided != nil && groupDelay != sched.Forever:
@@ -158,7 +164,7 @@ func (l *Link) acceptWaiter(now sched.Instant, ticket *Ticket) bool {
 		return true
 	}
 	if linkDelay >= groupDelay {
-		ticket.refusal = fmt.Errorf("%w: %d bytes wait for a link that carries %d bytes/s",
+		ticket.refusal = fmt.Errorf("%w: %d bytes wait in a queue that delivers %d bytes/s",
 			ErrOverloaded, l.window.inFlightBytes+l.window.waitingBytes, l.window.countBytes(time.Second))
 	} else {
 		ticket.refusal = errGroupOverloaded
@@ -219,8 +225,12 @@ func (l *Link) reviewWaiters() bool {
 
 // observeArrival takes a sample from the message of ticket.
 func (l *Link) observeArrival(now sched.Instant, ticket *Ticket) {
-	l.window.addSample(now, ticket.sent, ticket.handlerTime)
 	latency := now.Sub(ticket.sent.sentAt)
+	if l.isEndToEnd {
+		l.addEndToEndSample(now, ticket.sent)
+	} else {
+		l.window.addSample(now, ticket.sent, ticket.handlerTime)
+	}
 	l.tailLatency = max(l.tailLatency*7/8, min(latency, 2*l.tailLatency+time.Millisecond), min(latency, l.window.latency))
 }
 

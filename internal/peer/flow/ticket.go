@@ -127,7 +127,9 @@ func (t *Ticket) Complete() {
 			return
 		}
 		t.link.window.deliver(now, t.totalBytes)
-		t.link.observeArrival(now, t)
+		if isOvertaken := remainingBytes == 0; !isOvertaken || !t.link.isEndToEnd { // A slow group is no queue that all requests share.
+			t.link.observeArrival(now, t)
+		}
 	})
 }
 

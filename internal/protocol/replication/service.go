@@ -92,7 +92,9 @@ type Service struct {
 	blocks       blockCache
 	// These admit uploads, large reads, and the first request of each read, whose reply has up to smallRecordSize bytes.
 	uplink, downlink, firstRequests *flow.Link
-	backlog                         *flow.Backlog
+	// forwards admits forwarded writes from their start to their receipts.
+	forwards *flow.Link
+	backlog  *flow.Backlog
 	// These observe the parts of uploads and of reads.
 	writeCongestion, readCongestion stripe.CongestionMonitor
 	// These bound the disk reads for clients.
@@ -127,6 +129,7 @@ func New(config Config) *Service {
 		uplink:        flow.NewLink(config.Runtime, config.Client, initialUplinkBytes),
 		downlink:      flow.NewLink(config.Runtime, config.Client, initialDownlinkBytes),
 		firstRequests: flow.NewLink(config.Runtime, config.Client, initialFirstRequestCount*smallRecordSize),
+		forwards:      flow.NewEndToEndLink(config.Runtime, config.Client),
 		backlog:       flow.NewBacklog(config.Runtime),
 		recordReads:   sched.NewSemaphore(config.Runtime, maxRecordReadCount), partReads: sched.NewSemaphore(config.Runtime, maxPartReadCount),
 		alarms: map[alarmKind]string{}, missedWriteSignal: config.Runtime.NewSignal(),

@@ -93,8 +93,7 @@ func (s *Service) WriteRecords(items []record.Record) []api.WriteOutcome {
 func (s *Service) attemptBatch(writes batchedWrites) {
 	view, sentBytes := s.Membership.GetStanding().View, 0
 	writes = slices.DeleteFunc(slices.Clone(writes), func(write *batchedWrite) bool {
-		_, forwarders := s.chooseForwarders(view, write.Key)
-		return len(forwarders) > 0 || len(write.Data) > s.getWholeSizeLimit()
+		return s.shouldForward(view, write.Record) || len(write.Data) > s.getWholeSizeLimit()
 	})
 	if len(writes) < 2 {
 		return

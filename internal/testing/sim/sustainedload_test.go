@@ -128,6 +128,22 @@ func TestTwiceTheLoadGivesSteadyThroughputAndEarlyRefusals(t *testing.T) {
 			})
 		})
 	}
+	runGuardTest(t, "one processor behind 12 gateways", guardMemberCount, func(f *guardFixture) {
+		const writesPerSecond, packetsPerWrite = 40, 2 * groupSize
+		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.enlargeDisks()
+		processor := sharedProcessor{packetCost: time.Second / (writesPerSecond * packetsPerWrite)}
+		f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, _, _ *member) { processor.delayPacket(packet) })
+		f.requireSteadyOverload(t, f.members, writesPerSecond, func(entry *member) error {
+			data := make([]byte, 256)
+			for isInGroup := true; isInGroup; {
+				f.operator.FillRandom(data)
+				isInGroup = slices.Contains(f.listNearest(record.ComputeKey(data), f.members)[:groupSize], entry)
+			}
+			_, err := entry.run.node.WriteRecord(record.New(data))
+			return err
+		})
+	})
 	for _, path := range []replication.WritePath{replication.WritePathFanout, replication.WritePathForward} {
 		runGuardTest(t, "disks behind 5 gateways, "+string(path), guardMemberCount, func(f *guardFixture) {
 			const writesPerSecond = 25

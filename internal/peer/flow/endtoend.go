@@ -1,0 +1,48 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+const (
+	// minEndToEndCount small requests may always be in flight. Each entry node of an overloaded network adds that many to its queues.
+	minEndToEndCount = 4
+	// standingDuration outlasts the effect of single slow requests on the smoothed latency.
+	standingDuration = time.Second
+	// A request that finds a standing queue is refused at once unless it is expected to end within maxEndToEndDelay.
+	maxEndToEndDelay = 3 * time.Second
+)
+
+// NewEndToEndLink returns a Link whose requests stay in flight until they have succeeded, whatever they wait for.
+//
+// It is for a queue that hundreds of nodes share, such as the processors or a site's link. None of them fills its own link's initial window
+// before the common delay exceeds every timeout. It admits all requests until their latency shows a standing queue.
+func NewEndToEndLink(runtime sched.Runtime, network Network) *Link {
+	link := NewLink(runtime, network, minEndToEndCount*minChargedBytes)
+	link.isEndToEnd, link.window.targetDelay = true, minTargetDelay // The service time includes the round trips.
+	return link
+}
+
+// AdmitRequest is AdmitMessage for a request whose cost hardly depends on byteCount while that is small.
+func (l *Link) AdmitRequest(byteCount int, deadline sched.Instant) (*Ticket, error) {
+	return l.AdmitMessage(getChargedBytes(byteCount), deadline)
+}
+
+// addEndToEndSample takes the least latency for the service time, because an overloaded processor also delays the handlers that peers report as slow.
+func (l *Link) addEndToEndSample(now sched.Instant, sent departure) {
+	w := &l.window
+	if w.addSample(now, sent, w.updateBaseLatency(now.Sub(sent.sentAt))); w.latency > w.getAllowedDelay() {
+		l.queuedSince = cmp.Or(l.queuedSince, now)
+	} else {
+		l.queuedSince = 0
+	}
+}
+
+// hasStandingQueue stays true while requests wait, because the window itself then keeps the latency low.
+func (l *Link) hasStandingQueue(now sched.Instant) bool {
+	w := &l.window
+	return w.hadWaiters(now) || l.queuedSince != 0 && w.latency > 0 && w.progressAt.Sub(l.queuedSince) >= standingDuration
+}

@@ -1,0 +1,195 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+)
+
+const (
+	receiptDomain = "fenwick receipt v1\x00"
+	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
+	forwardingMemberCount = 200
+	// maxForwardCount bounds the forwarded attempts of one write.
+	maxForwardCount      = 2
+	minForwardHedgeDelay = 50 * time.Millisecond
+	// forwardTimeout leaves the entry node the time for one attempt of its own.
+	forwardTimeout = requestTimeout - firstAttemptTimeout
+)
+
+// WritePath selects how an entry node sends a small record to its close group.
+type WritePath string
+
+// The write paths.
+const (
+	WritePathFanout  WritePath = "fanout"
+	WritePathForward WritePath = "forward"
+)
+
+// forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
+func (s *Service) forwardWrite(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+	if !s.shouldForward(s.Membership.GetStanding().View, item) {
+		return nil, nil
+	}
+	ticket, err := s.forwards.AdmitRequest(len(item.Data), getAdmissionDeadline(deadline))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+	}
+	defer ticket.Close()
+	receipts, err := s.tryForwarders(item, deadline)
+	if len(receipts) >= quorum.Write {
+		ticket.Complete()
+	}
+	return receipts, err
+}
+
+// tryForwarders tries another member after a stalled or overloaded one or a view mismatch, because a direct write would cost up to 7 handshakes.
+func (s *Service) tryForwarders(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+	var overloaded *identity.Member
+	for range maxForwardCount {
+		view := s.Membership.GetStanding().View
+		if !s.shouldForward(view, item) {
+			return nil, nil
+		}
+		group := view.Ring.FindGroup(item.Key)
+		members, _ := s.rankMembers(view.GetMembers(group))
+		if members[0] == overloaded {
+			members = append(members[1:], overloaded)
+		}
+		ticket, err := s.uplink.AdmitMessage(len(item.Data), getAdmissionDeadline(deadline))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+		}
+		s.Stage.YieldUplink(len(item.Data))
+		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
+		header.Origin, header.Verifier = s.SignOrigin(item.Key, members), s.Key.Public()
+		reply := s.callForwarders(members, buildWholeWrite(header, item.Data), ticket, deadline)
+		if reply.GetStatus() != wire.StatusNoReply {
+			ticket.Complete()
+		}
+		ticket.Close()
+		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
+			return s.verifyReceipts(&header, members, forwarded.Receipts), nil
+		}
+		tableSync := s.Membership.SyncTableOnMismatch(reply)
+		switch {
+		case reply.GetStatus() == wire.StatusNoCredit && overloaded != nil:
+			return nil, fmt.Errorf("%w: %d members of its group have refused to forward it, because their links or the group's disks are overloaded",
+				api.ErrBusy, maxForwardCount)
+		case reply.GetStatus() == wire.StatusNoCredit:
+			overloaded = reply.Peer
+		case tableSync != nil:
+			tableSync.Wait(maxRetryDelay)
+		case !s.Client.GetHealth(reply.Peer).IsStalled:
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// handleForwardedWrite writes data to group for another node. It makes one attempt, so that node has the retries and the errors.
+func (s *Service) handleForwardedWrite(view *membership.View, group placement.Group, header wire.Write, data []byte) transport.Message {
+	now := s.Runtime.Now()
+	ticket, err := s.admitWrite(record.Record{Key: header.Key, Data: data}, false, getAdmissionDeadline(now.Add(forwardTimeout)))
+	if errors.Is(err, api.ErrBusy) {
+		return wire.StatusNoCredit.NewReply()
+	} else if err != nil {
+		return wire.StatusBusy.NewReply()
+	}
+	defer ticket.Close()
+	header.Mode = wire.WriteTagged
+	current := &attempt{group: group, deadline: s.Runtime.Now().Add(firstAttemptTimeout), queuedDeadline: now.Add(forwardTimeout), ticket: ticket}
+	receipts := s.collectReceipts(view, current, header, data)
+	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
+		return wire.StatusNoCredit.NewReply()
+	}
+	if len(receipts) >= quorum.Write {
+		ticket.Complete()
+	}
+	return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
+}
+
+// callForwarders sends request to the first of members, and returns the first reply. It also goes to the second member
+// if the first neither replies nor reports that it has the record, because noticing a paused forwarder takes 200 ms or more.
+func (s *Service) callForwarders(members []*identity.Member, request transport.Message, ticket *flow.Ticket, deadline sched.Instant) rpc.Reply {
+	var runningCount atomic.Int32
+	request.OnSlowHandler = func(isRunning bool) {
+		if isRunning {
+			runningCount.Add(1)
+			ticket.Complete() // The forwarder admits the record to its own link.
+		} else {
+			runningCount.Add(-1)
+		}
+	}
+	// Under overload, a second request for a forwarder that is merely slow would double the load. So both waits follow the usual latency.
+	lateDelay := 4 * s.Client.GetWriteLatency()
+	timeout, hedgeDelay := min(max(retryTimeout, lateDelay), requestTimeout/3), max(minForwardHedgeDelay, lateDelay)
+	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
+	fanout.Send(members[0], request)
+	if len(members) > 1 && hedgeDelay < timeout {
+		if reply, ok := fanout.ReceiveUnlessStalled(hedgeDelay); ok {
+			return reply
+		}
+		if runningCount.Load() == 0 || s.Client.GetHealth(members[0]).IsStalled {
+			fanout.Send(members[1], request)
+		}
+		timeout -= hedgeDelay
+	}
+	for ; timeout > 0; timeout = fanout.LimitOptionalWait(min(firstAttemptTimeout, deadline.Sub(s.Runtime.Now()))) {
+		if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+			return reply
+		}
+		if runningCount.Load() == 0 {
+			break
+		}
+	}
+	return rpc.Reply{Peer: members[0], Message: wire.StatusNoReply.NewReply()}
+}
+
+// shouldForward is false if the node writes item directly.
+func (s *Service) shouldForward(view *membership.View, item record.Record) bool {
+	path := s.Options.WritePath
+	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount {
+		return false
+	}
+	if len(item.Data) > s.getWholeSizeLimit() || view.Revocations.FindHolders(item.Key).GetWriteQuorum() > quorum.Write {
+		return false
+	}
+	group := view.Ring.FindGroup(item.Key)
+	if len(group) == 0 || group.Contains(view.Self.Position()) {
+		return false
+	}
+	return path == WritePathForward || slices.ContainsFunc(view.GetMembers(group), func(member *identity.Member) bool { return !s.Client.IsConnected(member) })
+}
+
+// verifyReceipts returns one valid receipt for header from each of members that has one in candidates.
+func (s *Service) verifyReceipts(header *wire.Write, members []*identity.Member, candidates []wire.Receipt) (receipts []wire.Receipt) {
+	message := s.buildReceiptMessage(header)
+	for _, member := range members {
+		index := slices.IndexFunc(candidates, func(receipt wire.Receipt) bool { return receipt.Member == member.Position() })
+		if index >= 0 && s.authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag) {
+			receipts = append(receipts, candidates[index])
+		}
+	}
+	return receipts
+}
+
+func (s *Service) buildReceiptMessage(header *wire.Write) []byte {
+	return binary.BigEndian.AppendUint64(slices.Concat([]byte(receiptDomain), s.Network.Authority[:], header.Key[:], header.Group[:]), header.Nonce)
+}
