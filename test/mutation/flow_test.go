@@ -5,6 +5,12 @@ func init() {
 		{"a path has no window", detectByTest("testing/sim", "TestTwiceTheLoadGivesSteadyThroughputAndEarlyRefusals/small uploads through a relay"), []edit{
 			{"peer/flow/path.go", "p.hasCredit(now) && p.hasWindowRoom(now)", "p.hasCredit(now)"},
 		}},
+		{"an end-to-end link admits everything", detectByTest("peer/flow", "TestEndToEndLinksBoundASharedQueue"), []edit{
+			{"peer/flow/link.go", "l.isEndToEnd && !l.hasStandingQueue(now)", "l.isEndToEnd"},
+		}},
+		{"a slow group counts as a standing queue", detectByTest("peer/flow", "TestSlowGroupsCauseNoEndToEndRefusal"), []edit{
+			{"peer/flow/ticket.go", "!isOvertaken || !t.link.isEndToEnd", "!isOvertaken || isOvertaken"},
+		}},
 		{"a slow disk grants no credit", detectByTest("peer/flow", "TestBacklog"), []edit{
 			{"peer/flow/backlog.go", "\tif w.hasQueue() {", "if false {"},
 		}},

@@ -20,6 +20,9 @@ func init() {
 		{"no verification of forwarded receipts", detectByTest("testing/sim", "TestForwardedReceiptsNeedValidTags/invalid"), []edit{
 			{"protocol/replication/forward.go", "s.authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag)", "message != nil"},
 		}},
+		{"a tag is valid in both directions", detectByTest("core/pairwise", "TestTagBindsAuthorVerifierAndMessage"), []edit{
+			{"core/pairwise/pairwise.go", "[][]byte{author[:], verifier[:], message}", "[][]byte{message}"},
+		}},
 		{"vote without a lease", detectByTest("testing/sim", "TestVotePreconditions/lease"), []edit{
 			{"protocol/membership/standing.go", "s.HasLease(now) && s.Ledger.GetState(keys).MayVote()", "s.Ledger.GetState(keys).MayVote()"},
 		}},

@@ -26,6 +26,8 @@ const (
 	receiptDomain = "fenwick receipt v1\x00"
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
+	// One connection carries a record of up to maxForwardedPartCount parts in about the time of the handshakes with a group.
+	maxForwardedPartCount = 8
 	// maxForwardCount bounds the forwarded attempts of one write.
 	maxForwardCount      = 2
 	minForwardHedgeDelay = 50 * time.Millisecond
@@ -33,7 +35,7 @@ const (
 	forwardTimeout = requestTimeout - firstAttemptTimeout
 )
 
-// WritePath selects how an entry node sends a small record to its close group.
+// WritePath selects how an entry node sends a record to its close group.
 type WritePath string
 
 // The write paths.
@@ -46,6 +48,9 @@ const (
 func (s *Service) forwardWrite(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
 	if !s.shouldForward(s.Membership.GetStanding().View, item) {
 		return nil, nil
+	}
+	if len(item.Data) > s.getWholeSizeLimit() { // Its latency would look like a queue to the small ones.
+		return s.tryForwarders(item, deadline)
 	}
 	ticket, err := s.forwards.AdmitRequest(len(item.Data), getAdmissionDeadline(deadline))
 	if err != nil {
@@ -105,16 +110,24 @@ func (s *Service) tryForwarders(item record.Record, deadline sched.Instant) ([]w
 
 // handleForwardedWrite writes data to group for another node. It makes one attempt, so that node has the retries and the errors.
 func (s *Service) handleForwardedWrite(view *membership.View, group placement.Group, header wire.Write, data []byte) transport.Message {
-	now := s.Runtime.Now()
-	ticket, err := s.admitWrite(record.Record{Key: header.Key, Data: data}, false, getAdmissionDeadline(now.Add(forwardTimeout)))
+	item, deadline := record.Record{Key: header.Key, Data: data}, s.Runtime.Now().Add(forwardTimeout)
+	isLarge := len(data) > s.getWholeSizeLimit()
+	ticket, err := s.admitWrite(item, isLarge, getAdmissionDeadline(deadline))
 	if errors.Is(err, api.ErrBusy) {
 		return wire.StatusNoCredit.NewReply()
 	} else if err != nil {
 		return wire.StatusBusy.NewReply()
 	}
 	defer ticket.Close()
-	header.Mode = wire.WriteTagged
-	current := &attempt{group: group, deadline: s.Runtime.Now().Add(firstAttemptTimeout), queuedDeadline: now.Add(forwardTimeout), ticket: ticket}
+	current := &attempt{group: group, resendDeadline: deadline, queuedDeadline: deadline, ticket: ticket, isScattered: isLarge}
+	if isLarge {
+		scatter, isDelivered := s.scatterRecord(item, deadline, ticket)
+		if ticket.ReleaseLink(); !isDelivered || scatter.Size == 0 {
+			return wire.StatusIncomplete.NewReply()
+		}
+		header.Scatter = scatter
+	}
+	header.Mode, current.deadline = wire.WriteTagged, s.Runtime.Now().Add(firstAttemptTimeout)
 	receipts := s.collectReceipts(view, current, header, data)
 	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
 		return wire.StatusNoCredit.NewReply()
@@ -127,6 +140,7 @@ func (s *Service) handleForwardedWrite(view *membership.View, group placement.Gr
 
 // callForwarders sends request to the first of members, and returns the first reply. It also goes to the second member
 // if the first neither replies nor reports that it has the record, because noticing a paused forwarder takes 200 ms or more.
+// A large record takes as long to arrive, and goes to one member.
 func (s *Service) callForwarders(members []*identity.Member, request transport.Message, ticket *flow.Ticket, deadline sched.Instant) rpc.Reply {
 	var runningCount atomic.Int32
 	request.OnSlowHandler = func(isRunning bool) {
@@ -142,7 +156,7 @@ func (s *Service) callForwarders(members []*identity.Member, request transport.M
 	timeout, hedgeDelay := min(max(retryTimeout, lateDelay), requestTimeout/3), max(minForwardHedgeDelay, lateDelay)
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Send(members[0], request)
-	if len(members) > 1 && hedgeDelay < timeout {
+	if len(members) > 1 && hedgeDelay < timeout && len(request.Body) <= smallRecordSize {
 		if reply, ok := fanout.ReceiveUnlessStalled(hedgeDelay); ok {
 			return reply
 		}
@@ -168,7 +182,8 @@ func (s *Service) shouldForward(view *membership.View, item record.Record) bool 
 	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount {
 		return false
 	}
-	if len(item.Data) > s.getWholeSizeLimit() || view.Revocations.FindHolders(item.Key).GetWriteQuorum() > quorum.Write {
+	_, scaledSize := s.choosePartSize()
+	if len(item.Data) > maxForwardedPartCount*scaledSize || view.Revocations.FindHolders(item.Key).GetWriteQuorum() > quorum.Write {
 		return false
 	}
 	group := view.Ring.FindGroup(item.Key)

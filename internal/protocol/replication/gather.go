@@ -27,7 +27,7 @@ const (
 
 // handleScatteredWrite is HandleWrite for a record that was sent in parts.
 func (s *Service) handleScatteredWrite(sender *identity.Member, header wire.Write) transport.Message {
-	if !isValidScatter(header.Scatter) || header.Mode != wire.WriteDirect && header.Mode != wire.WriteCopy {
+	if !isValidScatter(header.Scatter) || header.Mode == wire.WriteForward || header.Mode > wire.WriteCopy {
 		return wire.StatusMalformed.NewReply()
 	}
 	if !s.Membership.GetStanding().Accepts(record.Span(header.Key)) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -55,18 +56,45 @@ func TestForwardedWriteDoesNotWaitForASilentForwarder(t *testing.T) {
 	t.Parallel()
 	const maxLatency = 150 * time.Millisecond // Noticing a stall takes 200 ms.
 	runOnQuietNetwork(t, replication.WritePathForward, func(s *simulation) {
-		tracked, startedAt := s.createRecord(), s.scheduler.Now()
+		tracked, startedAt := s.trackRecord(record.New([]byte("below two parts of any size"))), s.scheduler.Now()
 		entry := s.listNearest(tracked.Key, s.members)[groupSize]
 		entry.run.process.Go(func() { s.writeRecord(entry, tracked) })
 		var forwarders []identity.PublicKey
 		s.filterPackets(time.Second, func(packet *simnet.Packet) {
 			if len(forwarders) == 0 && getMethod(packet) == wire.MethodWrite {
 				forwarders = append(forwarders, packet.To)
+				if write, err := wire.Decode[wire.Write](packet.Message); err != nil || write.Mode != wire.WriteForward {
+					t.Errorf("the first write is %+v with error %v, expected a forwarded one", write, err)
+				}
 			}
 			packet.IsDropped = slices.Contains(forwarders, packet.To)
 		})
 		if latency := tracked.savedAt - startedAt; tracked.savedAt == 0 || latency > maxLatency {
 			t.Errorf("write from %v was acknowledged at %v, expected within %v", startedAt, tracked.savedAt, maxLatency)
+		}
+	})
+}
+
+func TestForwardedLargeRecordReachesOneMember(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "200 kB", guardMemberCount, func(f *guardFixture) {
+		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.restartAndSettle(f.members...)
+		data := make([]byte, 200_000)
+		f.operator.FillRandom(data)
+		tracked := f.trackRecord(record.New(data))
+		entry, receivers, sentBytes := f.listNearest(tracked.Key, f.members)[groupSize], map[*member]bool{}, map[*member]int{}
+		for _, method := range []wire.Method{wire.MethodWrite, wire.MethodWritePart} {
+			f.addFilter(method, func(packet *simnet.Packet, sender, receiver *member) {
+				if sentBytes[sender] += len(packet.Message.Body); sender == entry {
+					receivers[receiver] = true
+				}
+			})
+		}
+		f.callThrough(entry, f.writeRecord, tracked)
+		f.require(tracked.savedAt != 0 && len(receivers) == 1, "savedAt = %v after requests to %d members, expected a success through 1", tracked.savedAt, len(receivers))
+		for sender, byteCount := range sentBytes {
+			f.require(byteCount <= 2*len(data), "%v sent %d bytes, expected at most 2 copies", sender, byteCount)
 		}
 	})
 }
