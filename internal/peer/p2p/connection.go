@@ -166,6 +166,7 @@ func (c *connection) completeCall(callID uint32, reply transport.Message, err er
 	}
 	c.remote.mutex.Unlock()
 	if call != nil {
+		reply.DialTime = call.dialTime
 		call.done(reply, err)
 	}
 }

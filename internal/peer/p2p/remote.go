@@ -22,6 +22,8 @@ type call struct {
 	outgoing
 	size      int
 	heapIndex int
+	startedAt instant
+	dialTime  time.Duration
 	// delayedAt is 0 unless the call is a heartbeat.
 	delayedAt instant
 	// connection is nil while the call waits for a dial, and for a call that the filter dropped.
@@ -210,7 +212,9 @@ func (r *remote) adoptLocked(c *connection, address multiaddr.Multiaddr, isArbit
 	}
 	for _, call := range r.deadlines {
 		if call.isWaiting() {
-			current.assignCallLocked(call, readClock())
+			now := readClock()
+			call.dialTime = now - call.startedAt
+			current.assignCallLocked(call, now)
 		}
 	}
 }

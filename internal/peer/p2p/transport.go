@@ -226,7 +226,7 @@ func (t *Transport) startCall(peer transport.Peer, class transport.Class, reques
 		return fmt.Errorf("traffic class %d is not below %d", class, transport.ClassCount)
 	}
 	now, size := readClock(), getMessageSize(request)
-	call := &call{size: size, done: done}
+	call := &call{size: size, startedAt: now, done: done}
 	call.outgoing = outgoing{frameType: frameRequest, lane: selectLane(class, size), deadline: now + min(max(timeout, 0), maxTimeout), message: request}
 	isHeartbeat := t.config.IsHeartbeat != nil && t.config.IsHeartbeat(request.Kind)
 	if isHeartbeat {

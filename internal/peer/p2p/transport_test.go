@@ -42,6 +42,17 @@ func TestMessagesOfEverySizeArriveIntactInBothDirections(t *testing.T) {
 	}
 }
 
+func TestReplyHasTheTimeOfItsDial(t *testing.T) {
+	client, server := startNode(t, 1, Config{}), startNode(t, 2, Config{})
+	for _, isFirst := range []bool{true, false} {
+		startedAt := time.Now()
+		result := <-startTestCall(client, getPeer(server), transport.ClassRead, transport.Message{}, testTimeout)
+		if dialTime, elapsed := result.reply.DialTime, time.Since(startedAt); result.err != nil || (dialTime > 0) != isFirst || dialTime > elapsed {
+			t.Errorf("DialTime is %v of %v with error %v, expected a positive part: %t", dialTime, elapsed, result.err, isFirst)
+		}
+	}
+}
+
 func TestPeerOfAnotherNetworkIsRejected(t *testing.T) {
 	client, server := startNode(t, 1, Config{}), startNode(t, 2, Config{Network: identity.PublicKey{1}})
 	err := callPeer(client, getPeer(server), testTimeout)

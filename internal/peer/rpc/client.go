@@ -222,7 +222,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 		case err == nil:
 			c.receivedBytes.Add(measureMessage(message))
 			c.sharedQueue.addReply(peer, sentAt)
-			c.observeReply(health, method, class, max(requestBodySize, len(message.Body)), sentAt, now)
+			c.observeReply(health, method, class, max(requestBodySize, len(message.Body)), sentAt.Add(message.DialTime), now)
 		case errors.Is(err, transport.ErrOverloaded):
 			message = wire.StatusBusy.NewReply()
 		default:
@@ -245,7 +245,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 	})
 }
 
-// observeReply updates the estimates. The caller holds the mutex.
+// observeReply updates the estimates. sentAt follows any handshake, which is no part of a round trip. The caller holds the mutex.
 func (c *Client) observeReply(health *peerHealth, method wire.Method, class transport.Class, bodySize int, sentAt, now sched.Instant) {
 	elapsed, isTransfer := now.Sub(sentAt), bodySize >= minTransferBytes
 	// The requests that a stall has held up are answered together. Only its one ping is a sample, or the next stall would be noticed late.

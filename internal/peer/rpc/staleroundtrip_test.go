@@ -27,3 +27,26 @@ func TestAnyFastReplyReplacesAStaleRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+// dialingPeer answers each request after a handshake of two round trips.
+type dialingPeer struct{ delayingPeer }
+
+func (p *dialingPeer) Call(_ transport.Peer, _ transport.Class, _ transport.Message, _ time.Duration, done func(transport.Message, error)) {
+	p.runtime.Go(func() {
+		sched.Sleep(p.runtime, 3*p.delay)
+		done(transport.Message{Kind: uint8(wire.StatusOK), DialTime: 2 * p.delay}, nil)
+	})
+}
+
+func TestHandshakeIsNoPartOfARoundTrip(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	runWithPeers(t, func(p *peerSet) {
+		client := NewClient(p.runtime, &dialingPeer{delayingPeer{runtime: p.runtime, delay: roundTrip}}, p.client.self)
+		for _, member := range p.members {
+			client.Call(member, transport.ClassRead, wire.MethodRead.NewRequest(), time.Second)
+		}
+		if actual := client.GetBaseRoundTrip(); actual != roundTrip {
+			t.Errorf("the base round trip is %v, expected %v", actual, roundTrip)
+		}
+	})
+}

@@ -69,6 +69,8 @@ type Message struct {
 	// OnSlowHandler, if set in a request, is called with true once the peer's handler has run for ProgressInterval, and then with false
 	// when it returns. In between, the call waits for the peer and not for a link. It must not block, and may race with the call's timeout.
 	OnSlowHandler func(isRunning bool)
+	// DialTime, in a reply, is how long its request has waited for a connection.
+	DialTime time.Duration
 }
 
 // Handler answers one request. Each request runs in its own task, so a handler may block.

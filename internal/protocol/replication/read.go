@@ -93,6 +93,14 @@ func (s *Service) rankMembers(members []*identity.Member) (ranked []*identity.Me
 	return members, connectedCount
 }
 
+// estimateDialTime returns the round trips of the TCP and TLS handshakes with member, or zero if it is connected.
+func (s *Service) estimateDialTime(member *identity.Member) time.Duration {
+	if s.Client.IsConnected(member) {
+		return 0
+	}
+	return 2 * s.Client.GetBaseRoundTrip()
+}
+
 // ReadRecord implements api.Node.
 func (s *Service) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
 	data, err := s.readRecord(key, admit, false)
@@ -251,7 +259,9 @@ func (r *readAttempt) askGroup() bool {
 	}
 	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(hedgeDeviationCount), 2*s.Client.GetBaseRoundTrip()), 1
 	for onSlowHandler := ticket.NewHandlerObserver(); len(unasked) > 0; onSlowHandler = nil {
+		var dialTime time.Duration
 		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {
+			dialTime = s.estimateDialTime(unasked[0])
 			request := r.buildRequest()
 			request.OnSlowHandler = onSlowHandler
 			r.fanout.Send(unasked[0], request)
@@ -259,7 +269,7 @@ func (r *readAttempt) askGroup() bool {
 		if len(unasked) > 0 && !s.Client.IsConnected(unasked[0]) {
 			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)
 		}
-		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay, r.deadline.Sub(s.Runtime.Now())))
+		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay+dialTime, r.deadline.Sub(s.Runtime.Now())))
 		if ok && reply.GetStatus() != wire.StatusNoReply {
 			ticket.Complete()
 		}
@@ -278,7 +288,7 @@ func (r *readAttempt) askGroup() bool {
 			hedgeDelay *= 2
 		case r.accept(reply):
 			if now := s.Runtime.Now(); reply.GetStatus() == wire.StatusOK && !r.isBackground {
-				s.hedgeDelay.add(reply.Elapsed)
+				s.hedgeDelay.add(reply.Elapsed - reply.DialTime)
 				s.Governor.ObserveRead(qos.SourceNetwork, now, now.Sub(startedAt))
 			}
 			return true
