@@ -101,15 +101,7 @@ func (d *Downloader) requestParts(now sched.Instant) {
 // sendPart sends request once the downlink has room for the reply.
 func (d *Downloader) sendPart(part *partRequest, request transport.Message) {
 	send := func() {
-		target := part.holder.source
-		sent, sentToSource := d.window.meter.AddRequest(d.Runtime.Now()), target.window.meter.AddRequest(d.Runtime.Now())
-		d.send(target, part.batch.share.job.Class, request, func(reply rpc.Reply) {
-			if len(reply.Body) > 0 {
-				d.window.addReply(d.Runtime.Now(), sent, len(reply.Body), d.partSize)
-				target.window.addReply(d.Runtime.Now(), sentToSource, len(reply.Body), d.partSize)
-			}
-			d.handlePartReply(part, reply)
-		})
+		d.send(part.holder.source, part.batch.share.job.Class, request, func(reply rpc.Reply) { d.handlePartReply(part, reply) })
 	}
 	var delay time.Duration
 	if d.isDistant(part.holder.source) {

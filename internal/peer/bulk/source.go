@@ -142,11 +142,15 @@ func (d *Downloader) adjustWindows(now sched.Instant) {
 	sampled := slices.DeleteFunc(slices.Clone(d.sources), func(current *source) bool { return !current.path.isFresh })
 	slices.SortStableFunc(sampled, func(a, b *source) int { return int(a.path.getQueueingDelay() - b.path.getQueueingDelay()) })
 	d.adjustAt, d.adjustmentCount = now.Add(minAdjustInterval), d.adjustmentCount+1
+	var sharedDelay time.Duration
 	if len(sampled) > 0 {
 		typical, targetDelay := sampled[len(sampled)/4].path, sampled[len(sampled)/4].getTargetDelay()
-		d.adjustAt = now.Add(max(minAdjustInterval, min(typical.latestRoundTrip, typical.roundTrip.getMinimum()+maxBurstDelay)+2*targetDelay))
+		sharedDelay, d.adjustAt = typical.getQueueingDelay(), now.Add(max(minAdjustInterval, min(typical.latestRoundTrip, typical.roundTrip.getMinimum()+maxBurstDelay)+2*targetDelay))
+		d.window.adjust(targetDelay, sharedDelay, typical.latestRoundTrip)
 	}
 	for _, current := range sampled {
+		sendDelay := current.shortestLatency - current.path.latestRoundTrip*5/4
+		current.window.adjust(current.getTargetDelay(), max(current.path.getQueueingDelay()-sharedDelay, sendDelay), current.path.latestRoundTrip+max(sendDelay, 0))
 		current.path.isFresh, current.shortestLatency = false, 0
 	}
 	for _, current := range d.sources {

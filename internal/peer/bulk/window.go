@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/peer/flow"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
@@ -28,7 +27,6 @@ type window struct {
 	inFlightBytes                         int
 	// wasFull reports that the window has delayed a request since the last adjustment. Only then may it grow.
 	wasFull bool
-	meter   flow.Meter
 }
 
 // newNodeWindow starts at 100 Mbit/s times the round trip, because the part size is 32 KiB at 100 ms.
@@ -51,9 +49,13 @@ func (w *window) fits(partSize, byteCount int) bool {
 	return w.inFlightBytes+byteCount <= w.getBytes(partSize)
 }
 
-// addReply sizes the window from the reply of byteCount bytes to the request from sent.
-func (w *window) addReply(now sched.Instant, sent flow.Departure, byteCount, partSize int) {
-	w.partCount = min(max(float64(w.meter.AddReply(now, sent, byteCount, maxTargetDelay))/float64(partSize), w.minPartCount), w.maxPartCount)
+// adjust moves the window towards the size at which a path that now has queueingDelay, in a total of roundTrip, would have targetDelay.
+func (w *window) adjust(targetDelay, queueingDelay, roundTrip time.Duration) {
+	factor := 1 + windowGain*float64(targetDelay-queueingDelay)/float64(max(roundTrip, targetDelay))
+	if factor < 1 || w.wasFull {
+		w.partCount = min(max(w.partCount*min(max(factor, minWindowFactor), maxWindowFactor), w.minPartCount), w.maxPartCount)
+	}
+	w.wasFull = false
 }
 
 // baseline is the lowest sample of the last one or two baseIntervals.
