@@ -26,8 +26,6 @@ const (
 	receiptDomain = "fenwick receipt v1\x00"
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
-	// One connection carries a record of up to maxForwardedPartCount parts in about the time of the handshakes with a group.
-	maxForwardedPartCount = 8
 	// maxForwardCount bounds the forwarded attempts of one write.
 	maxForwardCount      = 2
 	minForwardHedgeDelay = 50 * time.Millisecond
@@ -182,8 +180,9 @@ func (s *Service) shouldForward(view *membership.View, item record.Record) bool 
 	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount {
 		return false
 	}
+	// A larger record would take longer on one connection than the handshakes that it saves. See journal/decisions/cold-connections.md.
 	_, scaledSize := s.choosePartSize()
-	if len(item.Data) > maxForwardedPartCount*scaledSize || view.Revocations.FindHolders(item.Key).GetWriteQuorum() > quorum.Write {
+	if len(item.Data) > max(2*scaledSize, smallRecordSize) || view.Revocations.FindHolders(item.Key).GetWriteQuorum() > quorum.Write {
 		return false
 	}
 	group := view.Ring.FindGroup(item.Key)

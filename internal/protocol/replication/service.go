@@ -28,7 +28,7 @@ import (
 
 // Options are experiment switches. The zero value is the default.
 type Options struct {
-	// WritePath is "fanout" or "forward", for records of up to 256 KiB, or more at a short round trip. By default the entry node fans out when it has connections to the group, and
+	// WritePath is "fanout" or "forward", for records of up to 64 KiB, or more at a short round trip. By default the entry node fans out when it has connections to the group, and
 	// forwards otherwise. Forwarding always saves the entry node's uplink, but costs a hop;
 	// choose it for an entry node on a slow link. See journal/decisions/write-path.md.
 	WritePath WritePath `toml:"write_path"`
