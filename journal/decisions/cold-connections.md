@@ -54,9 +54,25 @@ A fifth of the simulator's seeds always relay, its oracle checks signed votes li
 
 Once only 2 targets are pending, the relay waits half as long again. Otherwise one paused member, which half of the 404s meet under `churn`, would be awaited twice. **The effect on `bench churn` was not measured.**
 
+## Handshakes counted as round trips
+
+The base round trip and the hedge delay sampled the first reply on a new connection. That made parts too small, and reads hedged while their first dial was running.
+The transport now reports the time of the dial, which the estimates leave out, and a hedge waits 2 more round trips for a member without a connection.
+In one emulated run, a read's p99 was 286 ms against the 377 above, at the same median. The counts of handshakes were unusable on that busy machine, because the idle rate drifted.
+
+## Large uploads through a forwarder
+
+A forwarder can scatter a record on its warm connections, so no uplink carries more than 2 copies, and the entry node makes one handshake. One run each, with 256 KiB:
+
+| Round trip | Direct: median, ms; calls | Forwarded |
+| --- | --- | --- |
+| Loopback, in consecutive runs | 43; 63 | 30; 41 |
+| 80 ms, on different days | 1,124 | 1,647 |
+
+The 7 handshakes run in parallel, while one new connection needs 5 round trips for the record before the scatter can start. A home node has CPU time to spare, and its uploads must end in 1.5 s.
+So the limit is what one connection carries in the time of 2 parts: 64 KiB above 30 ms, and 4 MiB below 1 ms. The commit "Forward records of up to 8 parts" has the wider limit.
+
 ## What is left
 
-- **A large upload still takes 7 handshakes.** Through one member, that member's uplink would carry 6 copies. Parts through 2 or 3 members with forwarded receipts were not tried.
-- **Handshakes count as round trips.** The base round trip and the hedge delay sample the first reply on a new connection. That is the likely reason why a cold upload of 256 KiB makes 62 to 70 calls instead of 30.
-  At 80 ms a read made 2.3 calls and about 1.6 handshakes, so many hedge while their first dial is running. A longer hedge delay on top of the inflated samples would raise the p99, so the transport should first report the time of the dial.
+- **A large upload on home links still takes 7 handshakes.**
 - About 2 members of a 404 are not the relay's neighbours. They are dialled last, which takes 3 of its 8 round trips.

@@ -102,3 +102,37 @@ Any congestion, here 0.1 ms, disabled the first parts. That rule exists because 
 | `p2p.inboundBudget`, `gateway.readBudget`, `rpc.localUsage` | Memory limits against peers and clients that ignore credit |
 | `stripe.CongestionMonitor` | It admits nothing. It delays repeated parts, also on relays, which have no admitted request. |
 | `admissionWindow`, `requestWindow`, `ringWindow`, `slotPool`, the audit window, `qos.Governor` | They order background work by urgency, and spend CPU time, not a link or a disk. [congestion.md](congestion.md) has their evidence. Not attempted. |
+
+## A queue that all nodes share
+
+On [1,000 overloaded nodes](peak.md#64-cores) no link filled its initial window, and a forwarder's report of a slow handler released the entry node's ticket. Both rules are right for one slow group, and tests require them.
+So small forwarded writes pass one more `flow.Link`, in which a request stays until it has its receipts. It admits everything until the smoothed latency has exceeded 0.2 s plus 3 times the least latency for a second.
+It then holds that delay with at least 4 requests in flight, and refuses at once what would take over 3 s.
+
+`TestEndToEndLinksBoundASharedQueue` offers twice the capacity through 100 links: 0.99 of the capacity succeeds, the queue stays under 0.42 s, and every refusal is immediate. The simulator's case with one processor has 0.99 too.
+
+- **Samples of overtaken requests** made 5% of slow groups look like a standing queue, with 2 refusals in 16,200 at nine tenths of the capacity. They are left out.
+- **A deadline of 6 s** in place of the test on arrival refused 6% of the excess after a wait, on 100 processes.
+- **The target delay of a link** grows with the round trip, which the overload inflates. This one is fixed.
+- Not built: congestion of pings as the signal. It needs 16 samples, and a node has about one a second.
+- Large records bypass it, because their latency would look like a queue. Direct writes do too: their initial window is a seventh.
+
+## Bulk windows on this estimator
+
+The commit "Try the flow controller's estimator for bulk windows" sizes both windows as `flow.window` does, with a target of 20 ms. `TestCompareWindows` in that commit is deterministic. Each cell has the share of the link, and the queueing delay in ms.
+
+| Windows | Slow downlink | Fast downlink | 4 unequal uplinks | A queue on the receiver's uplink | Failed tests of `bulk` |
+| --- | --- | --- | --- | --- | --- |
+| **One-way probes; kept** | 0.99; 25 | 0.99; 19 | 0.93; 51 | 0.93; 28 | 0 |
+| Target plus the least latency | 0.99; 37 | 0.99; 22 | 0.94; 30 | **0.07**; 1 | 5 |
+| Plus 1.5 times that | 0.99; 89 | 0.99; 64 | 0.97; 77 | **0.09**; 2 | 5 |
+| Plus 3 times, as for requests | 0.99; **232** | 0.99; **187** | 0.98; **260** | 0.98; 107 | 7 |
+
+A round trip does not show which direction has the queue. So the estimator either starves a join while the node serves reads, or adds 0.2 s to each round trip of a read.
+It did not get as far as `home`. The other controllers above were not tried: the transport's act on bytes within a message, and the audit window counts seeks on other nodes' disks, with no sample of a delivery.
+
+## The known issues
+
+All are regression tests now: `TestSmallUploadsDoNotOverloadASlowRelay`, `TestLargeUploadBypassesASlowRelayBetweenMembers`, `TestLargeUploadOnASlowUplinkSurvivesAnIsolatedHolder`, `TestForwardedWritesToHungDisksDelayNoOtherGroup`,
+`TestWriteBehindAnotherGatewaysCopiesIsRefusedEarly`, `TestUploadBehindARouterQueueSurvivesASlowConnection`, `TestRepairUnderAnUploadLimitRepeatsFewTransfers` and `TestSharedLinkOnWhichOnlyBodiesQueueGivesNo503`.
+The last is weaker than its predecessor, as explained above, and a saturated shared link keeps its row.

@@ -95,3 +95,22 @@ The failures are the same with and without. They are not caused by forwarding: t
 
 **The question**, which one machine with 32 cores cannot answer: do 1,000 nodes on 64 cores carry 15,000 uploads a second, also while a whole machine loses power, at twice that load, and without warm connections?
 60 nodes on 4 cores need 2.1 ms for a forwarded upload, but have a sixteenth of the connections, no faults and no network.
+
+### 64 cores
+
+16 VMs with 5 AMD EPYC cores, with the nodes pinned to 4 of each, and 4 VMs for the generators. The build had the [pairwise receipts](upload-cost.md#pairwise-receipts) and nothing else of this series.
+Each row is one run without faults and with 2,000 reads a second, on one network. Cores are from `/proc` on each VM, in 5 s intervals.
+
+| Offered uploads/s | Acknowledged/s | Nodes, cores | Tunnels and kernel threads | Withheld by the hosts | Upload p50; p99, ms | Failed; 429 within 1 s; later |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4,000 | 4,000 | 26.6 | 22.6 | 6.4 | 18; 562 | 0 |
+| 6,000 | 6,000 | 33.5 | 26.5 | 5.1 | 40; 2,818 | 0; 7; 19 |
+| 15,000 | 6,200 | 41.8 | 25.0 | 9.4 | 1,778; failed | 31,724; 1,642; 38,931 |
+
+Every acknowledged record was read back. The start took 60 to 80 s.
+
+- **The tunnels do not fit into the fifth core.** They and the withheld time left the nodes 42 of their 64 cores. One VM needed 2.3 times the CPU time of another, and was saturated from 4,000 a second.
+- A further upload cost 3.5 ms in the nodes. The profile is flat: the store 24%, the scheduler 14%, the collector 8%, and no function above 6% by itself.
+- **The overload was not refused.** An entry node held 47 uploads on average, and its link's initial window allows 460. So they queued for seconds in the processors and tunnels, members looked stalled, and the fallback to direct writes took 11% for handshakes.
+  [flow-control.md](flow-control.md#a-queue-that-all-nodes-share) has the fix.
+- A wrong guess: `SCHED_BATCH`, set in the middle of the second row, changed nothing (33.2 and 33.8 cores).

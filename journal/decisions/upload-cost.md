@@ -57,3 +57,22 @@ No read failed in these five runs, and every acknowledged record was read back. 
   A run at 8,000/s with the faults of the third row used 71 of the 96 cores in the nodes, and collapsed. In the one generator that I read, 12% of the uploads and 5 reads failed, and every acknowledged record was read back.
 - **A lost machine** cost 500 more CPU seconds, 6 for each evicted node. The slowest read took 6.7 s, and the slowest upload of the generator without failures 12.5 s. Its nodes voted again 11 s after their restart.
 - **The third row is a mistake in the setup.** Founders with consecutive numbers share groups, so faults among 240 of them are not independent.
+
+## Pairwise receipts
+
+Among 60 nodes at 13 forwarded uploads per node and second, verifying 5 receipts took 16% of the CPU time, and signing 7 took 10%. Only the entry node ever reads such a receipt, so it needs no signature.
+It is now an HMAC under a secret that the member and the entry node derive from their node keys, without a message.
+
+| Both ends of one receipt (`BenchmarkReceipt`, one run on a busy Xeon) | µs |
+| --- | --- |
+| Signature | 138 |
+| Tag with a cached secret | 7 |
+| Tag with a new secret | 164 |
+
+**I had rejected this above for a wrong reason.** A new secret costs little more than a signature, and a node caches those of all 40,000 members in about 5 MB.
+In 3 alternating runs on 4 shared cores, an upload took 2.64, 2.66 and 3.02 ms before, and 2.25, 2.07 and 2.13 after, with the idle cost and mixed sizes.
+
+P1 is as strong as before. The forwarder knows neither key. The tag covers the network, key, group and nonce, as the signature did, and the order of the two nodes, so that the entry node's own tags cannot be returned to it.
+Whoever steals the entry node's key can forge receipts to that node, but can also acknowledge uploads in its name. The X25519 key is the Ed25519 key in Montgomery form, because a second key would change every certificate.
+
+Not built: a store buffer between 32 KiB and 1 MiB, which takes 31% of the allocated bytes while the pools warm up, and fewer reads of TCP's state, which take 1.3%.
