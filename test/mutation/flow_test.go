@@ -11,6 +11,9 @@ func init() {
 		{"a slow group counts as a standing queue", detectByTest("peer/flow", "TestSlowGroupsCauseNoEndToEndRefusal"), []edit{
 			{"peer/flow/ticket.go", "!isOvertaken || !t.link.isEndToEnd", "!isOvertaken || isOvertaken"},
 		}},
+		{"every late forwarded write is hedged", detectByTest("peer/flow", "TestOneLateRequestAtATimeIsHedged"), []edit{
+			{"peer/flow/endtoend.go", "t.linkBytes > 0 && l.hedged == nil", "t.linkBytes > 0"},
+		}},
 		{"a slow disk grants no credit", detectByTest("peer/flow", "TestBacklog"), []edit{
 			{"peer/flow/backlog.go", "\tif w.hasQueue() {", "if false {"},
 		}},

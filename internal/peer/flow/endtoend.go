@@ -11,7 +11,7 @@ const (
 	// minEndToEndCount small requests may always be in flight. Each entry node of an overloaded network adds that many to its queues.
 	minEndToEndCount = 4
 	// standingDuration outlasts the effect of single slow requests on the smoothed latency.
-	standingDuration = time.Second
+	standingDuration = 500 * time.Millisecond
 	// A request that finds a standing queue is refused at once unless it is expected to end within maxEndToEndDelay.
 	maxEndToEndDelay = 3 * time.Second
 )
@@ -45,4 +45,17 @@ func (l *Link) addEndToEndSample(now sched.Instant, sent departure) {
 func (l *Link) hasStandingQueue(now sched.Instant) bool {
 	w := &l.window
 	return w.hadWaiters(now) || l.queuedSince != 0 && w.latency > 0 && w.progressAt.Sub(l.queuedSince) >= standingDuration
+}
+
+// TryHedge reports whether a late request of an end-to-end link may also go to a second peer. While a shared queue grows, all requests are late.
+// So only one at a time may, and any that has been overtaken.
+func (t *Ticket) TryHedge() (isAllowed bool) {
+	l := t.link
+	t.update(func(now sched.Instant) {
+		if l.dropOvertaken(now); t.linkBytes > 0 && l.hedged == nil {
+			l.hedged = t
+		}
+		isAllowed = t.linkBytes == 0 || l.hedged == t
+	})
+	return isAllowed
 }

@@ -68,3 +68,29 @@ func TestSlowGroupsCauseNoEndToEndRefusal(t *testing.T) {
 		t.Errorf("got %+v, expected no refusal", result)
 	}
 }
+
+func TestOneLateRequestAtATimeIsHedged(t *testing.T) {
+	scheduler := simsched.New(1)
+	t.Cleanup(scheduler.Close)
+	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+		link := NewEndToEndLink(runtime, fixedCongestion(0))
+		var tickets [4]*Ticket
+		for index := range tickets {
+			tickets[index], _ = link.AdmitRequest(1, runtime.Now().Add(time.Minute))
+		}
+		requireHedge := func(index int, expected bool) {
+			t.Helper()
+			if actual := tickets[index].TryHedge(); actual != expected {
+				t.Errorf("TryHedge of request %d = %t, expected %t", index, actual, expected)
+			}
+		}
+		requireHedge(0, true)
+		requireHedge(1, false)
+		tickets[0].Close()
+		requireHedge(1, true)
+		requireHedge(2, false)
+		tickets[3].Complete()
+		sched.Sleep(runtime, time.Second)
+		requireHedge(2, true)
+	})
+}

@@ -67,6 +67,8 @@ type Link struct {
 	probedAt    sched.Instant
 	// queuedSince is 0 unless the smoothed latency of an end-to-end link exceeds its allowed delay.
 	queuedSince sched.Instant
+	// hedged is nil, or the latest open request for which TryHedge has made an exception.
+	hedged *Ticket
 	// activeCount counts the tickets with bytes in flight. isBacklogged lasts until there is none.
 	activeCount  int
 	isBacklogged bool

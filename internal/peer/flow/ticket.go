@@ -143,7 +143,9 @@ func (t *Ticket) Close() { t.update(t.closeLocked) }
 
 func (t *Ticket) closeLocked(now sched.Instant) {
 	if !t.isClosed {
-		t.isClosed = true
+		if t.isClosed = true; t.link.hedged == t {
+			t.link.hedged = nil
+		}
 		t.removeLinkBytes(now, t.linkBytes)
 		t.leavePaths(now)
 	}

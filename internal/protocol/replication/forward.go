@@ -47,15 +47,15 @@ func (s *Service) forwardWrite(item record.Record, deadline sched.Instant) ([]wi
 	if !s.shouldForward(s.Membership.GetStanding().View, item) {
 		return nil, nil
 	}
-	if len(item.Data) > s.getWholeSizeLimit() { // Its latency would look like a queue to the small ones.
-		return s.tryForwarders(item, deadline)
+	if len(item.Data) > s.getWholeSizeLimit() { // Its time on the link would be taken for a standing queue, or for a paused forwarder.
+		return s.tryForwarders(item, deadline, func() bool { return false })
 	}
 	ticket, err := s.forwards.AdmitRequest(len(item.Data), getAdmissionDeadline(deadline))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
 	}
 	defer ticket.Close()
-	receipts, err := s.tryForwarders(item, deadline)
+	receipts, err := s.tryForwarders(item, deadline, ticket.TryHedge)
 	if len(receipts) >= quorum.Write {
 		ticket.Complete()
 	}
@@ -63,7 +63,7 @@ func (s *Service) forwardWrite(item record.Record, deadline sched.Instant) ([]wi
 }
 
 // tryForwarders tries another member after a stalled or overloaded one or a view mismatch, because a direct write would cost up to 7 handshakes.
-func (s *Service) tryForwarders(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+func (s *Service) tryForwarders(item record.Record, deadline sched.Instant, tryHedge func() bool) ([]wire.Receipt, error) {
 	var overloaded *identity.Member
 	for range maxForwardCount {
 		view := s.Membership.GetStanding().View
@@ -82,7 +82,7 @@ func (s *Service) tryForwarders(item record.Record, deadline sched.Instant) ([]w
 		s.Stage.YieldUplink(len(item.Data))
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
 		header.Origin, header.Verifier = s.SignOrigin(item.Key, members), s.Key.Public()
-		reply := s.callForwarders(members, buildWholeWrite(header, item.Data), ticket, deadline)
+		reply := s.callForwarders(members, buildWholeWrite(header, item.Data), ticket, deadline, tryHedge)
 		if reply.GetStatus() != wire.StatusNoReply {
 			ticket.Complete()
 		}
@@ -138,8 +138,7 @@ func (s *Service) handleForwardedWrite(view *membership.View, group placement.Gr
 
 // callForwarders sends request to the first of members, and returns the first reply. It also goes to the second member
 // if the first neither replies nor reports that it has the record, because noticing a paused forwarder takes 200 ms or more.
-// A large record takes as long to arrive, and goes to one member.
-func (s *Service) callForwarders(members []*identity.Member, request transport.Message, ticket *flow.Ticket, deadline sched.Instant) rpc.Reply {
+func (s *Service) callForwarders(members []*identity.Member, request transport.Message, ticket *flow.Ticket, deadline sched.Instant, tryHedge func() bool) rpc.Reply {
 	var runningCount atomic.Int32
 	request.OnSlowHandler = func(isRunning bool) {
 		if isRunning {
@@ -154,11 +153,11 @@ func (s *Service) callForwarders(members []*identity.Member, request transport.M
 	timeout, hedgeDelay := min(max(retryTimeout, lateDelay), requestTimeout/3), max(minForwardHedgeDelay, lateDelay)
 	fanout := s.Client.NewFanout(transport.ClassWrite, requestTimeout)
 	fanout.Send(members[0], request)
-	if len(members) > 1 && hedgeDelay < timeout && len(request.Body) <= smallRecordSize {
+	if len(members) > 1 && hedgeDelay < timeout {
 		if reply, ok := fanout.ReceiveUnlessStalled(hedgeDelay); ok {
 			return reply
 		}
-		if runningCount.Load() == 0 || s.Client.GetHealth(members[0]).IsStalled {
+		if runningCount.Load() == 0 && tryHedge() || s.Client.GetHealth(members[0]).IsStalled {
 			fanout.Send(members[1], request)
 		}
 		timeout -= hedgeDelay
