@@ -409,6 +409,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Open: returners whose eviction nobody can verify skip the join](bugs/returners-with-forgotten-signers.md)
 - [Revocations and joins just after failures blocked evictions](bugs/revocation-and-joins-block-evictions.md)
 - [`revoke` exited 0 when only a revoked member had confirmed it](bugs/revocation-confirmed-by-a-revoked-member.md)
+- [A revocation in the network file hid the revoked member's records](bugs/revocation-in-the-network-file.md)
 - [`revoke` omitted the earlier revocations of keys that had not joined](bugs/revocation-of-an-unlisted-key-not-sent.md)
 - [`revoke` counted joiners that could not become active](bugs/revoke-counts-blocked-joiners.md)
 - [`revoke` counted evicted members through a gateway with a replaced disk](bugs/revoke-counts-evicted-members.md)

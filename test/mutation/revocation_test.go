@@ -2,6 +2,9 @@ package mutation
 
 func init() {
 	registerMutations("revocation", []mutation{
+		{"revocation in the network file is no departure", detectByTest("protocol/membership", "TestRevocationInTheNetworkFileAddsAFormerHolder"), []edit{
+			{"protocol/membership/persist.go", "s.tableState != lifecycle.TableEstablished || position", "true || position"},
+		}},
 		{"revoked member counts as unleased", detectByTest("testing/sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
 			{"protocol/membership/merge.go", "s.leases.revocations.addMember(member, previous)", ""},
 		}},

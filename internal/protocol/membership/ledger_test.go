@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"testing"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -30,5 +32,20 @@ func TestFormatVersion2KeepsItsPossibleHolders(t *testing.T) {
 	if err != nil || len(actual) != len(expected) || !ledger.HasFormerHolder(expected[0]) || !ledger.HasFormerHolder(expected[1]) ||
 		len(ledger.SelectCoverable(keys, []voting.Tenure{{Position: n.certificates[3].Position}})) == 0 {
 		t.Errorf("the former holders are %v with error %v, expected %v and every other member to be resolved", actual, err, expected)
+	}
+}
+
+func TestRevocationInTheNetworkFileAddsAFormerHolder(t *testing.T) {
+	for _, kind := range []identity.RevocationKind{identity.RevocationPlain, identity.RevocationLost} {
+		n := startTestNetwork(t, 14)
+		n.scheduler.RunFor(5 * time.Second)
+		n.links.Partition(n.keys[:1], n.keys[1:])
+		revoked := n.certificates[1]
+		n.file.Revocations = append(n.file.Revocations, identity.NewRevocation(n.authority, revoked, kind))
+		n.restartAfterPowerLoss(0)
+		expected := voting.NamedHolder{Tenure: voting.Tenure{Position: revoked.Position}, Keys: record.Span(record.Key(revoked.Position))}
+		if standing := n.services[0].GetStanding(); standing.GetMember(revoked.Position) != nil || !standing.Ledger.HasFormerHolder(expected) {
+			t.Errorf("after revocation %v, the former holders are %v, expected %v outside the view", kind, standing.Ledger.ListFormerHolders(record.FullRange), expected)
+		}
 	}
 }

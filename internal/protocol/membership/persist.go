@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
 // load fills the table from the network file and the saved states, and returns the latest of those and the saved snapshot, if any.
+// It adds no other member's revocation to an established table, because the saved ledger belongs to that table as it is.
 func (s *Service) load(config Config) (latest savedState, snapshot *identity.Snapshot, err error) {
 	if err := errors.Join(config.FS.MakeDirectory(stateDirectory), config.FS.SyncDirectory(".")); err != nil {
 		return latest, nil, err
@@ -44,10 +46,8 @@ func (s *Service) load(config Config) (latest savedState, snapshot *identity.Sna
 	if s.table.retirement.mark.Marker.IsMarker() {
 		founders = nil // The saved table has those that are not retired.
 	}
-	for _, members := range [][]identity.Member{founders, s.network.Revocations} {
-		for index := range members {
-			s.storeMember(&members[index])
-		}
+	for index := range founders {
+		s.storeMember(&founders[index])
 	}
 	for _, latest = range states {
 		if err := latest.checkAuthority(s.network.Authority); err != nil {
@@ -64,6 +64,9 @@ func (s *Service) load(config Config) (latest savedState, snapshot *identity.Sna
 		return latest, nil, err
 	}
 	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity && snapshot == nil)
+	s.storeFileRevocations(func(position placement.Position) bool {
+		return s.tableState != lifecycle.TableEstablished || position == s.position
+	})
 	if hasOwnSnapshot {
 		s.setSnapshot(snapshot)
 		s.finishRecovery()
@@ -78,6 +81,15 @@ func (s *Service) load(config Config) (latest savedState, snapshot *identity.Sna
 		s.leases.grantor.RecordGrantee(lease.Grantee{Position: saved.Position})
 	}
 	return latest, snapshot, nil
+}
+
+// storeFileRevocations stores the network file's revocations of the selected positions.
+func (s *Service) storeFileRevocations(isSelected func(placement.Position) bool) {
+	for index := range s.network.Revocations {
+		if revocation := &s.network.Revocations[index]; isSelected(revocation.Position()) {
+			s.storeMember(revocation)
+		}
+	}
 }
 
 func (s *Service) loadMembers(members []savedMember) {

@@ -177,6 +177,7 @@ func New(config Config) (*Service, error) {
 		View: view, Ledger: ledger, Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && s.table.entries[s.position].member.GetState() == identity.StateActive,
 	})
+	s.storeFileRevocations(func(placement.Position) bool { return true }) // New ones are departures from view, as if gossip had brought them.
 	s.publishView()
 	if snapshot != nil && snapshot.Generation > s.table.generation { // The table is lost, or was not saved after the snapshot.
 		s.enterGeneration(snapshot)

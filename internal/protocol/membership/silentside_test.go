@@ -37,8 +37,10 @@ func TestGrantorCountsMissedRemovals(t *testing.T) {
 	expectCounts("after a restart", expected)
 	n.file.Revocations = append(n.file.Revocations, identity.NewRevocation(n.authority, n.certificates[5], identity.RevocationLost))
 	n.restartAfterPowerLoss(0)
-	if actual, found := n.services[0].leases.missedRemovals[subject]; found {
-		t.Errorf("after a start with a further revocation in the network file, the counts are %+v, expected none", actual)
+	expectCounts("after a start with a further revocation in the network file", lease.MissedRemovals{EvictedCount: 2, RevokedCount: 2})
+	restored := missedRemovalsByGrantee{} // A table that is not established has those revocations before its counts.
+	if restored.restoreCounts(n.services[0].leases.missedRemovals.exportCounts(1), 2); len(restored) > 0 {
+		t.Errorf("with other revocations, the restored counts are %+v, expected none", restored)
 	}
 	heartbeat.FullDigest = n.services[0].computeFullDigest()
 	n.services[0].handleHeartbeat(n.keys[1], &heartbeat)
