@@ -5,7 +5,7 @@ func init() {
 		{"nobody dials a revoked member", detectByTest("testing/sim", "TestHandOverFollowsMembershipChanges/full turnover"), []edit{
 			{"protocol/membership/exchange.go", "s.probeRevoked()", ""},
 		}},
-		{"newcomers lack the addresses of revoked members", detectByTest("protocol/membership", "TestNewcomerFetchesTheLastAddressOfARevokedMember"), []edit{
+		{"newcomers lack the addresses of revoked members", detectByTest("testing/sim", "TestHandOverFollowsMembershipChanges/full turnover"), []edit{
 			{"protocol/membership/revokedprobe.go", "s.fetchRevokedRecords()", ""},
 		}},
 		{"redundant records use the allowance up", detectByTest("testing/sim", "TestAllowanceGoesToLastCopiesFirst"), []edit{

@@ -8,6 +8,10 @@ func init() {
 		{"concurrent steps back count each other", detectByTest("rules/voting", "TestMayStepBack"), []edit{
 			{"rules/voting/stepback.go", "!member.IsCaughtUp && member.Position.Compare(self) < 0", "false"},
 		}},
+		{"concurrent steps back need no reservation either", detectByTest("testing/sim", "TestConcurrentStepsBackKeepSevenActiveMembers"), []edit{
+			{"rules/voting/stepback.go", "!member.IsCaughtUp && member.Position.Compare(self) < 0", "false"},
+			{"protocol/membership/exit.go", "view.ActiveCount > quorum.PanelSize+1", "view.ActiveCount > quorum.MaxMissing"},
+		}},
 		{"a leave ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsALeave"), []edit{
 			{"protocol/membership/exit.go", "append(s.leases.exits.ListSubjects(), s.position)...", "s.position"},
 		}},

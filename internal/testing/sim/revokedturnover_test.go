@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -57,7 +58,10 @@ func (s *simulation) replaceMembersAfterRevocation(plan turnoverPlan) {
 	tracked := s.saveRecordOn(side)
 	for range plan.newcomerCount {
 		others = append(others, s.impair(s.admitMember(s.drawBytes()))...)
-		s.startNode(others[len(others)-1])
+		newcomer := others[len(others)-1]
+		// A bootstrap peer on the revoked side would tell it that address.
+		newcomer.hasNoBootstrap, newcomer.extraBootstrap = true, []transport.Peer{others[0].getPeer()}
+		s.startNode(newcomer)
 	}
 	s.sleep(3 * timeout)
 	leavers, lost := others[:plan.leaverCount], others[plan.leaverCount:][:plan.lostCount]
