@@ -468,6 +468,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The checker took the time of a decision for that of the removal](bugs/inventory-before-removal.md)
 - [A relayed miss crashed the download that followed it](bugs/relayed-miss-crashes-a-download.md)
 - [An upgrade from the first release raises an alarm for a recent, repaired eviction](bugs/upgrade-soon-after-an-eviction.md)
+- [An upgrade believes the history of a ledger whose store is older](bugs/upgrade-with-older-stores.md)
 - [An upgrade raises an alarm for an eviction from before the newcomers' joins](bugs/upgraded-newcomers-lack-a-tombstone.md)
 - [Uploads failed for 19 s after `network recover`](bugs/uploads-fail-after-a-recovery.md)
 - [`voting` was true on a node that gave no absent vote](bugs/voting-without-support.md)

@@ -2,18 +2,22 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
 	"testing"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 // evictAndRepairMember destroys m, and returns once the others have evicted it and converged.
@@ -143,4 +147,37 @@ func TestUpgradeAfterASettledEvictionRaisesNoAlarm(t *testing.T) {
 func TestKnownBugUpgradeSoonAfterARepairedEviction(t *testing.T) {
 	t.Parallel()
 	runKnownBug(t, "upgrade-soon-after-an-eviction", groupSize+3, func(f *guardFixture) error { return f.upgradeAfterRepairedEviction(true) })
+}
+
+// The tables of edc7aa7 and 42cce5c have no generation of the store, so an older store/ beside one shows no loss.
+func TestKnownBugUpgradeWithOlderStoresHidesAnEvictedHolder(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "upgrade-with-older-stores", groupSize+3, func(f *guardFixture) error {
+		tracked, evicted, timeout := f.createRecordInGroup(), f.nearest[0], f.networkFile.DepartureTimeout()
+		f.impair(f.members...)
+		snapshots := map[*member]*memfs.FS{}
+		for _, m := range f.nearest[1:] {
+			for m.run.node.GetStatus().RecordCount == 0 { // An empty store counts as a loss.
+				f.callThrough(m, f.writeRecord, f.createRecord())
+			}
+			snapshots[m] = m.disk.fs.CloneDurable()
+		}
+		f.callThrough(evicted, f.writeRecord, tracked)
+		f.checkConvergence()
+		f.stopNode(evicted, false)
+		f.sleep(7 * timeout)
+		tracked.savedAt = 0 // The run's own check would end it.
+		for _, m := range f.nearest[1:] {
+			f.restoreStore(m, snapshots[m])
+			f.writeVersion2Table(m, nil)
+			m.removeCheckpoints()
+		}
+		f.restartAndSettle(f.nearest[1:]...)
+		f.sleep(2 * timeout)
+		f.require(len(f.listHolders(tracked.Key)) == 1, "the record is on %v, expected only %v", f.listHolders(tracked.Key), evicted)
+		if err := f.readThrough(f.getFarthest(), tracked.Key); errors.Is(err, api.ErrNotFound) {
+			return fmt.Errorf("%w while the evicted %v has the record", err, evicted)
+		}
+		return nil
+	})
 }
