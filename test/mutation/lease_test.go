@@ -47,8 +47,11 @@ func init() {
 		{"stale cell is taken over beside a silent member", detectByTest("testing/sim", "TestSlowReturnTakesStaleCellsOver/silent member"), []edit{
 			{"protocol/replication/deferral.go", "other == nil || !other.IsWholeCopy", "other != nil && !other.IsWholeCopy"},
 		}},
+		{"any signature covers the founders", detectByTest("core/identity", "TestParseNetworkRejectsEditedRecords"), []edit{
+			{"core/identity/network.go", " && n.Authority.Verify(n.buildFoundersMessage(), *n.FoundersSignature)", ""},
+		}},
 		{"edited founder loads", detectByTest("core/identity", "TestParseNetworkRejectsEditedRecords"), []edit{
-			{"core/identity/network.go", "\"founders\", network.Founders", "\"founders\", nil"},
+			{"core/identity/network.go", "\"founders\", n.Founders", "\"founders\", nil"},
 		}},
 		{"late reply starts a lease", detectByTest("protocol/membership", "TestLateRepliesExtendALeaseButStartNone"), []edit{
 			{"protocol/membership/lease.go", "isLate && !standing.HasLease(now)", "false"}, {"protocol/membership/heartbeat.go", "return s.hasLease() && s.GetStanding()", "return s.GetStanding()"},

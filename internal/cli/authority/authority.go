@@ -99,6 +99,7 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 		network.Founders = append(network.Founders, member)
 		issued.Certificates = append(issued.Certificates, member.Certificate)
 	}
+	network.SignFounders(key)
 	if err := datadir.CreateEmpty(directory); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,11 @@ func TestParseNetworkRejectsEditedRecords(t *testing.T) {
 		expected string
 	}{
 		{func(*Network) {}, ""},
+		{func(n *Network) { n.FoundersSignature = nil }, ""},
+		{func(n *Network) { n.Founders[0].Signature[0]++; n.FoundersSignature = nil }, "founders[0]"},
+		{func(n *Network) { n.Founders[0].Signature[0]++; n.SignFounders(DeriveKey(Seed{2})) }, "founders[0]"},
+		// The authority's signature of the list replaces the checks of its records.
+		{func(n *Network) { n.Founders[0].Signature[0]++; n.SignFounders(DeriveKey(Seed{1})) }, ""},
 		{func(n *Network) { n.Founders[0].State = StateDeparted }, "founders[0]"},
 		{func(n *Network) { n.Founders[0].Addresses = []string{"/ip4/127.0.0.1/tcp/1"} }, "founders[0]"},
 		{func(n *Network) { n.Founders[0].Certificate.Position[0]++ }, "founders[0]"},
@@ -27,6 +32,7 @@ func TestParseNetworkRejectsEditedRecords(t *testing.T) {
 			Version: NetworkFormatVersion, Authority: authority.Public(), Hour: Duration(time.Hour),
 			Founders: []Member{NewFounder(authority, certificate, nil)}, Revocations: []Member{NewRevocation(authority, certificate, RevocationLost)},
 		}
+		network.SignFounders(authority)
 		testCase.edit(&network)
 		content, err := json.Marshal(network)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
@@ -19,6 +20,8 @@ const (
 
 	// DefaultRepairDelayBytes applies to a network file without repair_delay_bytes.
 	DefaultRepairDelayBytes = 250_000_000_000
+
+	foundersDomain = "fenwick founders v1\x00"
 )
 
 // Duration is a time.Duration whose text form is that of time.ParseDuration.
@@ -49,9 +52,11 @@ type Network struct {
 	// SpareBytes is the most that a node on every ring keeps of the copies from whose groups it was displaced, for the next departure.
 	// In the capacity model, a tenth of the capacity saves 45% of the repair traffic. It is zero by default, because spare copies are
 	// not freed within 30 minutes after churn stops. Set it if uplinks are scarcer than disks. See journal/decisions/spare-copies.md.
-	SpareBytes  int64    `json:"spare_bytes,omitempty"`
-	Founders    []Member `json:"founders"`
-	Revocations []Member `json:"revocations,omitempty"`
+	SpareBytes int64    `json:"spare_bytes,omitempty"`
+	Founders   []Member `json:"founders"`
+	// FoundersSignature, unless nil, is the authority's over all of Founders. It spares each start two verifications per founder.
+	FoundersSignature *Signature `json:"founders_signature,omitempty"`
+	Revocations       []Member   `json:"revocations,omitempty"`
 	// Statements has the latest that the authority had signed when it wrote the file. Nodes learn of later ones from their peers.
 	Statements []Statement `json:"statements,omitempty"`
 }
@@ -65,7 +70,7 @@ func ParseNetwork(content []byte) (*Network, error) {
 	if err := network.Validate(); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(verifyRecords(network.Authority, "founders", network.Founders), verifyRecords(network.Authority, "revocations", network.Revocations)); err != nil {
+	if err := cmp.Or(network.verifyFounders(), verifyRecords(network.Authority, "revocations", network.Revocations)); err != nil {
 		return nil, err
 	}
 	for index := range network.Statements {
@@ -74,6 +79,23 @@ func ParseNetwork(content []byte) (*Network, error) {
 		}
 	}
 	return &network, nil
+}
+
+// SignFounders sets FoundersSignature. The caller has verified each of Founders.
+func (n *Network) SignFounders(authority PrivateKey) {
+	n.FoundersSignature = new(authority.Sign(n.buildFoundersMessage()))
+}
+
+func (n *Network) buildFoundersMessage() []byte {
+	return append([]byte(foundersDomain), codec.Encode(&n.Founders)...)
+}
+
+// verifyFounders checks the records one by one unless FoundersSignature covers them, so that the error names the edited one.
+func (n *Network) verifyFounders() error {
+	if n.FoundersSignature != nil && n.Authority.Verify(n.buildFoundersMessage(), *n.FoundersSignature) {
+		return nil
+	}
+	return verifyRecords(n.Authority, "founders", n.Founders)
 }
 
 // Validate checks the version and the settings.
