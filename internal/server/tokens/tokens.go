@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gofrs/flock"
 
@@ -30,7 +31,10 @@ const (
 	secretPrefix  = "fenwick_"
 )
 
-var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@-]{0,63}$`)
+const maxNameLength = 64
+
+// namePattern has no bound on the length, with which it would compile to 1.5 MB.
+var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@-]*$`)
 
 // Token is one element of the list.
 type Token struct {
@@ -103,7 +107,7 @@ func findActive(list []Token, name string) int {
 // CreateToken adds a token and returns its secret. The name of a revoked token may be used again.
 func (d Directory) CreateToken(name string, quotaBytes int64, period time.Duration, now time.Time) (secret string, err error) {
 	switch {
-	case !namePattern.MatchString(name):
+	case !namePattern.MatchString(name) || utf8.RuneCountInString(name) > maxNameLength:
 		return "", fmt.Errorf("token name is %.100q, expected 1 to 64 letters, digits or \"._@-\", with a letter or digit first", name)
 	case period != 0 && (period < time.Second || quotaBytes == 0):
 		return "", fmt.Errorf("period is %v and the quota %d bytes, expected at least 1s and a positive quota", period, quotaBytes)
