@@ -14,6 +14,9 @@ import (
 // So it follows the allocation rate instead. journal/decisions/daemon-memory.md has the measurements.
 const (
 	collectionInterval = 30 * time.Second
+	// A node that serves clients allocates in bursts, so its headroom takes shrinkDuration to fall. That of an idle node falls at once.
+	shrinkDuration        = time.Minute
+	maxIdleBytesPerSecond = 128 << 10
 	// burstDivisor bounds the growth of the headroom by a part of the bytes allocated since the last sample. Objects that outlive a burst,
 	// such as hundreds of new connections, keep every span of the heap that it has used.
 	burstDivisor     = 4
@@ -64,6 +67,9 @@ func getMinHeadroom(current heapSample) float64 {
 func computeHeadroom(previous, current heapSample, previousHeadroom float64) (headroom float64, percent int) {
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), minRateInterval).Seconds()
 	headroom = min(bytesPerSecond*collectionInterval.Seconds(), previousHeadroom+(current.allocated-previous.allocated)/burstDivisor)
+	if bytesPerSecond > maxIdleBytesPerSecond {
+		headroom = max(headroom, previousHeadroom*(1-current.time.Sub(previous.time).Seconds()/shrinkDuration.Seconds()))
+	}
 	headroom = max(min(headroom, maxHeadroomBytes), getMinHeadroom(current))
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
 }

@@ -20,7 +20,7 @@ func TestComputeHeadroom(t *testing.T) {
 		{"idle with a large index", 256 * mebibyte, 0, 32 * mebibyte, 12},
 		{"busy with a large index", 256 * mebibyte, 1000 * mebibyte, 64 * mebibyte, 25},
 	} {
-		current := heapSample{time: time.Time{}.Add(time.Second), allocated: testCase.bytesPerSecond, live: testCase.live}
+		current := heapSample{time: time.Time{}.Add(shrinkDuration), allocated: testCase.bytesPerSecond * shrinkDuration.Seconds(), live: testCase.live}
 		if headroom, percent := computeHeadroom(heapSample{}, current, maxHeadroomBytes); headroom != testCase.expectedHeadroom || percent != testCase.expectedPercent {
 			t.Errorf("%s: headroom %.0f and GOGC %d, expected %.0f and %d", testCase.name, headroom, percent, testCase.expectedHeadroom, testCase.expectedPercent)
 		}
@@ -31,6 +31,16 @@ func TestHeadroomGrowsWithTheBytesOfABurst(t *testing.T) {
 	burst := heapSample{time: time.Time{}.Add(time.Millisecond), allocated: 8 << 20, live: 8 << 20}
 	if headroom, _ := computeHeadroom(heapSample{}, burst, minHeadroomBytes); headroom != 4<<20 {
 		t.Errorf("headroom is %.0f bytes after a burst of 8 MiB, expected 4 MiB", headroom)
+	}
+}
+
+func TestHeadroomOutlastsAPauseBetweenBursts(t *testing.T) {
+	const elapsed = shrinkDuration / 8
+	for bytesPerSecond, expected := range map[float64]float64{2 * maxIdleBytesPerSecond: 28 << 20, 1000: minHeadroomBytes} {
+		current := heapSample{time: time.Time{}.Add(elapsed), allocated: bytesPerSecond * elapsed.Seconds(), live: 8 << 20}
+		if headroom, _ := computeHeadroom(heapSample{}, current, 32<<20); headroom != expected {
+			t.Errorf("a headroom of 32 MiB became %.0f bytes at %.0f bytes/s, expected %.0f", headroom, bytesPerSecond, expected)
+		}
 	}
 }
 
