@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type View struct {
 	Revocations revocation.Index
 
 	members []*identity.Member // ascending by position
+	// prefixes has the first bytes of the position of each of members. A search in it reads a few cache lines, and not one per step.
+	prefixes []uint64
 	// evicted has the evicted members of the table that have not left, the returned ones that are not active, and the pending revocations.
 	evicted []*identity.Member
 	// presentRing has every member. The other rings of the view, and those of the next view, share its position index.
@@ -80,8 +83,9 @@ func newView(self *identity.Member, members []*identity.Member, base *placement.
 	*buffer = slices.Grow((*buffer)[:0], len(members))
 	holders := (*buffer)[:len(members)]
 	var inactive []int
+	view.prefixes = make([]uint64, len(members))
 	for index, member := range members {
-		holders[index] = member.Certificate.ToHolder()
+		holders[index], view.prefixes[index] = member.Certificate.ToHolder(), binary.BigEndian.Uint64(member.Certificate.Position[:])
 		if member.State != identity.StateActive {
 			inactive = append(inactive, index)
 		}
@@ -161,8 +165,11 @@ func (v *View) Accepts(keys record.Range) bool { return v.Self.IsPresent() && v.
 
 // GetMember returns the present member at position, or nil.
 func (v *View) GetMember(position placement.Position) *identity.Member {
-	if index, found := searchMembers(v.members, position); found {
-		return v.members[index]
+	prefix := binary.BigEndian.Uint64(position[:])
+	for index, _ := slices.BinarySearch(v.prefixes, prefix); index < len(v.prefixes) && v.prefixes[index] == prefix; index++ {
+		if v.members[index].Certificate.Position == position {
+			return v.members[index]
+		}
 	}
 	return nil
 }
@@ -315,6 +322,11 @@ func (v *View) isPanelQuorum(count, size int) bool {
 // A rankCount of 1 gives the panel. After concurrent leaves too few members may be active to grant the leases that
 // the others need to become active; every present member then counts.
 func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
+	return v.GetMembers(v.findPanelPositions(subject, rankCount))
+}
+
+// findPanelPositions returns the positions of findPanel. The caller must not modify them.
+func (v *View) findPanelPositions(subject placement.Position, rankCount int) []placement.Position {
 	ring, isShort := v.Ring, v.ActiveCount < quorum.GroupSize
 	if isShort {
 		ring = v.presentRing
@@ -325,9 +337,9 @@ func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.
 		})
 	}
 	if rankCount > 1 {
-		return v.GetMembers(selectPositions())
+		return selectPositions()
 	}
-	return v.GetMembers(v.panels.getOrCompute(subject, selectPositions))
+	return v.panels.getOrCompute(subject, selectPositions)
 }
 
 // inheritPanels shares the cached panels of previous, if both views select their panels from the same active members.
@@ -353,7 +365,7 @@ func (v *View) inheritPanels(previous *View) {
 
 // isOnPanel reports whether the local node is on the panel of subject.
 func (v *View) isOnPanel(subject placement.Position) bool {
-	return slices.Contains(v.findPanel(subject, 1), v.Self)
+	return slices.Contains(v.findPanelPositions(subject, 1), v.Self.Position()) && v.GetMember(v.Self.Position()) == v.Self
 }
 
 func computePanelPoints(subject placement.Position) (points [quorum.PanelSize]record.Key) {
