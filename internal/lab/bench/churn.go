@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -24,7 +25,9 @@ const (
 	MaxChurnReadMilliseconds = 100
 	// overloadRecordsPerNode are uploaded through random entry nodes, by more clients than the machine can serve.
 	overloadRecordsPerNode = 20
-	orderedClientCount     = 1024
+	orderedClientCount     = 128
+	// samplesPerHour bounds the CPU time that the nodes spend on the benchmark's requests for their status.
+	samplesPerHour = 10
 	// maxFullFraction leaves each group of one ring a write quorum.
 	maxFullFraction = 0.25
 	// After the faults, a wait lasts at most recoveryHourCount scaled hours, which is four times the promise, or minRecoveryTimeout if that is longer.
@@ -216,17 +219,20 @@ func (b Churn) uploadRecords(ctx context.Context, c *cluster) error {
 // uploadInKeyOrder uploads recordCount records of mixed sizes, each through a member of its group.
 func (c *cluster) uploadInKeyOrder(ctx context.Context, recordCount int) error {
 	s, nodes := c.session, c.listRunning()
-	ring, gateways := buildRing(listHolders(nodes)), map[placement.Position]string{}
+	ring, gateways := buildRing(listHolders(nodes)), map[placement.Position]*node{}
 	for _, current := range nodes {
-		gateways[current.position] = current.gateway
+		gateways[current.position] = current
 	}
 	s.printProgress("uploading %d records in key order", recordCount)
-	measurement, err := s.workload.PreloadInKeyOrder(ctx, s.driver, min(orderedClientCount, preloadClientsPerNode*len(nodes)), recordCount, load.DrawMixedSize,
-		func(key record.Key) string { return gateways[ring.FindGroup(key)[rand.IntN(quorum.GroupSize)]] })
+	startedAt := time.Now()
+	err := s.workload.PreloadInKeyOrder(ctx, s.driver, min(orderedClientCount, len(nodes)), recordCount, load.DrawMixedSize, func(key record.Key) (string, *client.Client) {
+		member := gateways[ring.FindGroup(key)[rand.IntN(quorum.GroupSize)]]
+		return member.gateway, member.client
+	})
 	if err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
-	s.report.Add("ordered_upload_per_second", measurement.ComputeRate())
+	s.report.Add("ordered_upload_per_second", float64(recordCount)/time.Since(startedAt).Seconds())
 	s.driver.CloseIdle()
 	return nil
 }
@@ -247,7 +253,7 @@ func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 	printedStatuses, printedAt := initialStatuses, measuredFrom
 	for startedAt, sampleIndex := time.Now(), 0; time.Since(startedAt) < b.Duration; sampleIndex++ {
 		hourIndex := min(int(time.Since(startedAt)/b.Hour), len(peakCounts)-1)
-		statuses := sampleStatuses(injector.ctx, c.listRunning(), min(b.Hour/30, b.Duration-time.Since(startedAt)))
+		statuses := sampleStatuses(injector.ctx, c.listRunning(), min(b.Hour/samplesPerHour, b.Duration-time.Since(startedAt)))
 		if injector.ctx.Err() != nil {
 			break
 		}
@@ -257,7 +263,7 @@ func (b Churn) runFaults(ctx context.Context, c *cluster, full []*node) error {
 		processes.update(statuses)
 		surplusCount := sumActivity(nil, statuses).surplusCount
 		peakCounts[hourIndex] = max(peakCounts[hourIndex], surplusCount)
-		if sampleIndex%5 == 0 {
+		if sampleIndex%2 == 0 {
 			s.printProgress("scaled hour %d: %d nodes running, %d voting, %.0f surplus records; calls per node and second: %v",
 				hourIndex+1, len(statuses),
 				len(slices.DeleteFunc(slices.Clone(statuses), func(status api.Status) bool { return !status.Voting })), surplusCount,
