@@ -91,6 +91,8 @@ type Client struct {
 	handler   transport.Handler
 	// stableAddresses is immutable after SetStableAddresses.
 	stableAddresses map[identity.PublicKey][]string
+	// backlogLimit is zero until EnableShedding, and then immutable.
+	backlogLimit time.Duration
 
 	sentBytes, receivedBytes atomic.Int64
 	callCounts               [1 << 8]atomic.Int64 // by wire.Method
@@ -109,6 +111,9 @@ type Client struct {
 	unqueued    unqueuedStreak
 	sharedQueue sharedQueue
 	slowReplies slowReplyMeter
+	unanswered  unansweredCalls
+	// sheddingPingAt is when tryShed last sent a ping, and exemptRefilledAt when its token bucket is full again.
+	sheddingPingAt, exemptRefilledAt sched.Instant
 	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived.
 	lastArrivalAt sched.Instant
 }
@@ -186,8 +191,13 @@ func (c *Client) Send(peer *identity.Member, class transport.Class, request tran
 		return
 	}
 	sentAt := c.runtime.Now()
+	if c.tryShed(peer, wire.Method(request.Kind), sentAt) {
+		done(Reply{Peer: peer, Message: wire.StatusNoReply.NewReply(), Err: errShed})
+		return
+	}
 	c.mutex.Lock()
 	health := c.getHealth(peer)
+	c.unanswered.addCall(health, sentAt)
 	if health.waitingSince == 0 {
 		health.waitingSince = sentAt
 	}
@@ -222,6 +232,7 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 		case err == nil:
 			c.receivedBytes.Add(measureMessage(message))
 			c.sharedQueue.addReply(peer, sentAt)
+			c.unanswered.addReply(sentAt)
 			c.observeReply(health, method, class, max(requestBodySize, len(message.Body)), sentAt.Add(message.DialTime), now)
 		case errors.Is(err, transport.ErrOverloaded):
 			message = wire.StatusBusy.NewReply()

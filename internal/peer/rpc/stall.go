@@ -60,6 +60,8 @@ func (c *Client) computeProbeDelay(health *peerHealth, class transport.Class, no
 	delay = min(delay, maxProbeDelay)
 	if class != transport.ClassRead && class != transport.ClassWrite {
 		delay += min(retryDelayFactor*c.queueDelay, maxRetryDelay)
+	} else {
+		delay += c.computeRetryDelay() / 2 // Otherwise every request of a congested node would be followed by a ping.
 	}
 	if class > transport.ClassWrite && c.slowReplies.areMostSlow(now) {
 		delay += overloadRetryDelay

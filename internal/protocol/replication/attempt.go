@@ -121,10 +121,15 @@ type retrySchedule struct {
 	// startedAt is the start of the first attempt, and deadline the end of the last.
 	startedAt, deadline sched.Instant
 	backoff             sched.Backoff
+	// getAllowance is Service.getQueueingAllowance.
+	getAllowance func() time.Duration
 }
 
 func (s *Service) newRetrySchedule(deadline sched.Instant) retrySchedule {
-	return retrySchedule{runtime: s.Runtime, startedAt: s.Runtime.Now(), deadline: deadline, backoff: sched.Backoff{First: firstRetryDelay, Max: maxRetryDelay}}
+	return retrySchedule{
+		runtime: s.Runtime, startedAt: s.Runtime.Now(), deadline: deadline, getAllowance: s.getQueueingAllowance,
+		backoff: sched.Backoff{First: firstRetryDelay, Max: maxRetryDelay},
+	}
 }
 
 // getAttemptDeadline ends an attempt early enough for a retry, because its requests may have been lost on connections
@@ -138,7 +143,8 @@ func (r *retrySchedule) getAttemptDeadline() sched.Instant {
 func (r *retrySchedule) waitToRetry(failed *attempt) bool {
 	now, delay, deadline := r.runtime.Now(), r.backoff.NextDelay(), r.deadline
 	if now < failed.deadline && !failed.isChangingView() {
-		deadline = min(deadline, r.startedAt.Add(retryTimeout))
+		// Members that are overloaded too need their CPU time to vote again.
+		delay, deadline = delay+min(r.getAllowance(), retryTimeout/2), min(deadline, r.startedAt.Add(retryTimeout))
 	}
 	if now.Add(delay) > deadline {
 		return false

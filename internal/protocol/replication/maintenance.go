@@ -33,6 +33,7 @@ func (s *Service) runMaintenance() {
 	var catchUp catchUpProgress
 	var isReplacing atomic.Bool
 	var refused record.RangeSet
+	hintedAt := s.Runtime.Now()
 	for {
 		sleptAt, timeout := s.Runtime.Now(), maintenanceInterval
 		if !s.Membership.GetStanding().Ledger.IsCatchingUp() && !isReplacing.Load() {
@@ -45,7 +46,11 @@ func (s *Service) runMaintenance() {
 		if s.Runtime.Now().Sub(sleptAt) > timeout+maintenanceInterval {
 			s.comparisons.pauseSignal.Notify() // The process was paused, so it has missed writes.
 		}
-		s.sendRepairHints()
+		// During an overload most writes are missed, and the comparisons that a hint requests wait for its end too.
+		if now := s.Runtime.Now(); !s.Client.IsOverloaded() || now.Sub(hintedAt) >= maxPostponement {
+			s.sendRepairHints()
+			hintedAt = now
+		}
 		refused = s.compareRefusedWrites(refused)
 		s.checkCatchUp(&catchUp)
 		if isReplacing.Load() {

@@ -295,6 +295,9 @@ func (r *readAttempt) askGroup() bool {
 		case reply.GetStatus() == wire.StatusAbsent:
 			unasked = r.collectMisses(reply.Peer, unasked)
 			sendCount = len(unasked)
+		case reply.GetStatus() == wire.StatusNotVoting && len(r.deferredSources) == quorum.MaxMissing+1:
+			// Faults do not explain so many, but an overload does, which the requests to 11 further members would prolong.
+			r.isLastResort, unasked = true, slices.Insert(unasked, 0, reply.Peer)
 		}
 	}
 	ticket.Close()

@@ -117,6 +117,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	config.Logger = logger
 	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
 	n.client.SetStableAddresses(config.Network.Founders)
+	n.client.EnableShedding(config.Network.LeaseDuration())
 	n.getReachabilityAlarm, n.getHandshakeCount = environment.GetReachabilityAlarm, environment.GetHandshakeCount
 	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
 		return nil, fmt.Errorf("open the disk quota: %w", err)
