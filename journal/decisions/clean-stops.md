@@ -105,7 +105,8 @@ Its own claim needs no such file, so a node that reboots by itself still starts 
 | Power loss of all | 0.35 s |
 
 **Cost.** If over a third of a panel reboots with its subject, that start is suspect until it has compared its cells, as every start was at a6acd1e. With a member missing for good, that needs a revocation.
-The same holds for containers that get a new `/dev/shm` at each start, and for macOS.
+Each stopped node leaves an empty file in memory until it starts again or the machine reboots; `demo` removes those of its own.
+The suspicion also applies to containers that get a new `/dev/shm` at each start, and for macOS.
 
 **What remains.** The nodes run on other machines, or in containers with their own `/dev/shm`, and return to the first ones, which have not rebooted. Those machines then have exactly the state that a clean restart leaves, in memory too, and K99 demands 404 for that.
 A snapshot of a virtual machine with its memory is the same case. `TestKnownBugReturnToRunningMachinesHidesAStoppedHolder` shows it.

@@ -3,10 +3,12 @@ package cluster_test
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
 // With this hour nobody is evicted, so the missing member stays one of the group.
@@ -27,4 +29,20 @@ func TestMissingKeysAreNotFoundAfterACleanRestartOfAllButOne(t *testing.T) {
 		return nil
 	})
 	readRecords(t, returned[0], records)
+}
+
+func TestDiscardedClusterLeavesNoBootMarker(t *testing.T) {
+	t.Parallel()
+	memory := vfs.OpenMemory()
+	if memory == nil {
+		t.Skip("the machine has no /dev/shm")
+	}
+	cluster := startCluster(t, 7, "1m")
+	name := "fenwick-" + cluster.listNodes()[0].PublicKey.String()
+	requireNoError(t, cluster.Down())
+	_, err := memory.Stat(name)
+	requireNoError(t, errors.Join(err, cluster.Discard()))
+	if _, err := memory.Stat(name); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("Stat(%s) = %v, expected fs.ErrNotExist", name, err)
+	}
 }

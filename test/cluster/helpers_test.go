@@ -126,7 +126,7 @@ func openCluster(t *testing.T, directory string) *testCluster {
 	requireNoError(t, err)
 	cluster := &testCluster{Cluster: opened, t: t, directory: directory}
 	t.Cleanup(func() {
-		requireNoError(t, cluster.Down())
+		requireNoError(t, cluster.Discard())
 		for _, node := range cluster.listNodes() {
 			content, _ := os.ReadFile(node.LogFile)
 			if location := crashPattern.FindIndex(content); location != nil {

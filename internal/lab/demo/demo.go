@@ -45,7 +45,7 @@ func Run(ctx context.Context, results, progress io.Writer) (err error) {
 	}
 	defer func() {
 		if r.cluster != nil {
-			err = errors.Join(err, r.cluster.Down())
+			err = errors.Join(err, r.cluster.Discard())
 		}
 		err = errors.Join(err, os.RemoveAll(r.directory))
 	}()

@@ -16,6 +16,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/partition"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
@@ -217,4 +219,14 @@ func (c *Cluster) Down() error {
 	return c.runLocked(func(state *manifest) error {
 		return c.stopNodes(c.describeNodes(state, state.listLocalEntries(false)))
 	})
+}
+
+// Discard is Down for a cluster that will not start again. It also removes what the nodes have left outside their directories.
+func (c *Cluster) Discard() error {
+	downErr := c.Down()
+	nodes, err := c.ListAllNodes()
+	for _, node := range nodes {
+		membership.RemoveBootMarker(vfs.OpenMemory(), node.PublicKey)
+	}
+	return errors.Join(downErr, err)
 }

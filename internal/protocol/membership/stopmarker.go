@@ -26,6 +26,9 @@ func newBootMarker(memory vfs.FS, key identity.PublicKey) bootMarker {
 	return bootMarker{fs: memory, name: "fenwick-" + key.String()}
 }
 
+// RemoveBootMarker removes what the node with key has left in memory, which is as Config.MemoryFS.
+func RemoveBootMarker(memory vfs.FS, key identity.PublicKey) { newBootMarker(memory, key).remove() }
+
 // create returns the stamp of a new marker, or "" after an error. Other users can write to fs, so the file is created
 // under a name with suffix, which they cannot know, and cannot have made a symbolic link.
 func (m bootMarker) create(suffix string) string {
