@@ -22,7 +22,7 @@ func init() {
 		{"no check for a silent newcomer", detectByTest("testing/sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
 			{"rules/voting/verdict.go", "s.IsNearbyCovered && ", ""},
 		}},
-		{"evicted newcomer is no former holder", detectByTest("testing/sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
+		{"evicted newcomer is no former holder", detectByTest("protocol/membership", "TestEvictedNewcomerIsNotCoverableBeforeAComparison"), []edit{
 			{"protocol/membership/ledger.go", "s.addFormerHolder(ledger, getTenure(member), departure.keys)", ""},
 		}},
 		{"displaced member is no former holder", detectByTest("testing/sim", "TestDisplacedMemberIsReportedAcrossARestart"), []edit{

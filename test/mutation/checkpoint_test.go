@@ -34,6 +34,11 @@ func init() {
 		{"an emptied node is synchronized without one", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/disks replaced in turn"), []edit{
 			{"protocol/checkpoint/service.go", "s.isRestoring.Store(true)", ""},
 		}},
+		{"an incomplete member inherits none", bySim("TestStalledCellKeepsItsCheckpointsThroughJoins"), []edit{
+			{"protocol/replication/coverage.go", "len(c.claims) > 0 && c.fetcher", "len(c.claims) < 0 && c.fetcher"},
+		}},
+		{"a full member inherits one", bySim("TestFullMemberInheritsNoCheckpoint"), []edit{{"protocol/replication/coverage.go", " && c.fetcher.hasEveryRecord()", ""}}},
+		{"inheritance outlasts a loss", detectByTest("rules/voting", "TestInheritanceNeedsEveryFetchedRecord"), []edit{{rules, " && status.since <= epoch", ""}}},
 		{"the store need not have its keys", byModel, []edit{{rules, "return len(listed) == 0", "return true"}}},
 		{"claims from outside the group count", byModel, []edit{{rules, "!s.Group.Contains(source.Position)", "false"}}},
 		{"two claims suffice", byModel, []edit{{rules, "return keysByCount[quorum.Intersecting]", "return keysByCount[quorum.MaxMissing]"}}},

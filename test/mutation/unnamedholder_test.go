@@ -1,7 +1,7 @@
 package mutation
 
 func init() {
-	byOlderStore := detectByTest("testing/sim", "TestOlderStoreAccountsForNoEviction")
+	byOlderStore := detectByTest("testing/sim", "TestOlderStoreIsReportedAsALoss")
 	registerMutations("unnamed holder", []mutation{
 		{"unreadable data of an unnamed source is ignored", detectByTest("rules/voting", "TestUnreadableDataOfAnUnnamedSource"), []edit{{"rules/voting/verdict.go", "verdict.Unreadable = s.listUnreadableSources()", ""}}},
 		{"2 liars dismiss unreadable data", detectByTest("rules/voting", "TestUnreadableDataOfAnUnnamedSource"), []edit{{"rules/voting/unreadable.go", "s.hasCredibleHistory() && ", ""}}},

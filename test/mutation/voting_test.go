@@ -42,7 +42,7 @@ func init() {
 		{"list from a restored disk covers a source", detectByTest("testing/sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
 			{"protocol/replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
 		}},
-		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence == PresenceEvicted && s.isCovered(tenure)", "presence == PresenceEvicted && s.isCovered(tenure), presence == PresenceGone"}}},
+		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence == PresenceEvicted && s.IsCovered(tenure)", "presence == PresenceEvicted && s.IsCovered(tenure), presence == PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"rules/voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"rules/voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},

@@ -91,7 +91,7 @@ func (c *creator) runPass() (isFinished bool) {
 	if len(unresolved) > 0 {
 		c.replicator.CompareCompleteCells(unresolved)
 	}
-	isFinished = c.saveCheckpoints(due, standing.Retained)
+	isFinished = c.saveCheckpoints(due, selectCoverable)
 	// A disk that refuses checkpoints must not keep the node from being synchronized.
 	if c.isRestoring.Load() && len(unresolved) == 0 && c.isCaughtUp(standing) && (isFinished || c.mayCreate(standing)) {
 		c.isRestoring.Store(false)
@@ -100,19 +100,19 @@ func (c *creator) runPass() (isFinished bool) {
 }
 
 // saveCheckpoints reports whether it has saved all of due. The caller holds mutex.
-func (c *creator) saveCheckpoints(due cellreport.CoverageList, retained record.RangeSet) (isFinished bool) {
+func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered coverageRule) (isFinished bool) {
 	if len(due) == 0 || !c.mayCreate(c.Membership.GetStanding()) {
 		return len(due) == 0
 	}
 	isFinished = true
 	err := c.Log.Append(func(yield func(checkpointlog.Checkpoint) bool) {
 		for _, coverage := range due {
-			created, isCreated := c.createCheckpoint(coverage)
+			created, isCreated := c.createCheckpoint(coverage, selectCovered)
 			if isFinished = isFinished && isCreated; isCreated && !yield(created) {
 				return
 			}
 		}
-	}, retained)
+	}, c.Membership.GetStanding().Retained)
 	if err != nil {
 		c.Logger.Warn("cannot save range checkpoints", "cell_count", len(due), "error", err)
 	}
@@ -140,7 +140,7 @@ func (c *creator) listDueCoverage(standing *membership.Standing, keys record.Ran
 		}
 		var evicted []voting.Tenure
 		for cell := range standing.Ring.SplitCells(resolved.Intersect(record.RangeSet{bounds})) {
-			if c.hasCheckpoint(cell.Range, selectCoverable(standing, cell.Range, nearby)) {
+			if c.hasCheckpoint(cell.Range, selectCoverable(standing, cellreport.Coverage{Keys: cell.Range, Evicted: nearby})) {
 				continue
 			}
 			if evicted == nil {
@@ -157,9 +157,12 @@ func (c *creator) mayCreate(standing *membership.Standing) bool {
 	return c.isImporting || standing.HasSupport(c.Runtime.Now())
 }
 
-// selectCoverable returns those of evicted, and the markers of the membership snapshot, that a checkpoint of cell may cover.
-func selectCoverable(standing *membership.Standing, cell record.Range, evicted []voting.Tenure) []voting.Tenure {
-	return standing.Ledger.SelectCoverable(cell, slices.Concat(evicted, standing.ListCoverableMarkers(cell)))
+// coverageRule returns what a checkpoint of the node's keys in candidate may cover.
+type coverageRule func(standing *membership.Standing, candidate cellreport.Coverage) []voting.Tenure
+
+// selectCoverable is the coverageRule of a resolved cell. It adds the markers of the membership snapshot.
+func selectCoverable(standing *membership.Standing, candidate cellreport.Coverage) []voting.Tenure {
+	return standing.Ledger.SelectCoverable(candidate.Keys, slices.Concat(candidate.Evicted, standing.ListCoverableMarkers(candidate.Keys)))
 }
 
 // hasCheckpoint reports whether valid checkpoints cover each of evicted in all of cell.
@@ -178,9 +181,9 @@ func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool
 }
 
 // createCheckpoint lists the keys of candidate, and keeps those of its evictions that the list covers.
-func (c *creator) createCheckpoint(candidate cellreport.Coverage) (created checkpointlog.Checkpoint, isCreated bool) {
+func (c *creator) createCheckpoint(candidate cellreport.Coverage, selectCovered coverageRule) (created checkpointlog.Checkpoint, isCreated bool) {
 	before := c.Membership.GetStanding()
-	candidate.Evicted = selectCoverable(before, candidate.Keys, candidate.Evicted)
+	candidate.Evicted = selectCovered(before, candidate)
 	if len(candidate.Evicted) == 0 {
 		return created, false
 	}

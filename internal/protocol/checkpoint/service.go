@@ -8,6 +8,7 @@ package checkpoint
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
@@ -117,8 +118,27 @@ func (s *Service) SaveCheckpoints(keys record.RangeSet) {
 	if standing := s.Membership.GetStanding(); standing.HasDepartures() {
 		defer s.lockLog()()
 		due, _ := s.creator.listDueCoverage(standing, keys)
-		s.creator.saveCheckpoints(due, standing.Retained)
+		s.creator.saveCheckpoints(due, selectCoverable)
 	}
+}
+
+// InheritCoverage saves a checkpoint of the evictions for which isCovered is true in a comparison of cell from epoch, unless it has one.
+// A cell that stays incomplete would otherwise lose its checkpoints as its members change.
+func (s *Service) InheritCoverage(cell record.Range, epoch voting.Epoch, isCovered func(voting.Tenure) bool) {
+	standing := s.Membership.GetStanding()
+	covered := slices.DeleteFunc(slices.Concat(standing.ListEvictedTenures(cell, coverageMargin), standing.ListMarkers()), func(tenure voting.Tenure) bool {
+		return !isCovered(tenure)
+	})
+	defer s.lockLog()()
+	if s.creator.hasCheckpoint(cell, covered) {
+		return
+	}
+	s.creator.saveCheckpoints(cellreport.CoverageList{{Keys: cell, Evicted: covered}}, func(before *membership.Standing, _ cellreport.Coverage) []voting.Tenure {
+		if !before.Ledger.MayInherit(cell, epoch) {
+			return nil
+		}
+		return covered
+	})
 }
 
 // VerifyCoverage returns the statements of the checkpoints within keys whose listed records the store has now.

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 // formerMember is an admitted identity that never runs.
@@ -124,5 +125,22 @@ func TestNonMemberAddsOnlyItsOwnRecord(t *testing.T) {
 		if n.pushRecords(sender.key.Public(), 0, step.records...); len(n.services[0].ListMembers()) != step.expectedCount {
 			t.Fatalf("after gossip from %s the table has %d records, expected %d", step.name, len(n.services[0].ListMembers()), step.expectedCount)
 		}
+	}
+}
+
+// Gossip can skip the records with which the member was in the node's groups.
+func TestEvictedNewcomerIsNotCoverableBeforeAComparison(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	service, former := n.services[0], n.newFormerMember(0)
+	completeRange(service, service.GetStanding())
+	service.storeMembers([]*identity.Member{&former.evicted}, originPushed)
+	standing, evicted := service.refreshView(), []voting.Tenure{getTenure(&former.evicted)}
+	keys := standing.withHolder(&former.evicted).FindResponsibility(former.evicted.Position()).Intersect(standing.Responsibility)[0]
+	if coverable := service.GetStanding().Ledger.SelectCoverable(keys, evicted); len(coverable) > 0 {
+		t.Errorf("%v is coverable at once", coverable)
+	}
+	completeRange(service, service.GetStanding())
+	if len(service.GetStanding().Ledger.SelectCoverable(keys, evicted)) == 0 {
+		t.Errorf("%v is not coverable after a comparison", evicted)
 	}
 }

@@ -19,11 +19,13 @@ import (
 type Checkpointer interface {
 	SaveCheckpoints(record.RangeSet)
 	VerifyCoverage(record.Range) cellreport.CoverageList
+	InheritCoverage(cell record.Range, epoch voting.Epoch, isCovered func(voting.Tenure) bool)
 }
 
-// needsCheckpoints reports whether a checkpoint can change the outcome of verdict.
+// needsCheckpoints reports whether a checkpoint can change the outcome of verdict, or a copy needs one before its take-over.
 func (c *comparison) needsCheckpoints(verdict voting.Verdict) bool {
-	return verdict.Outcome != voting.OutcomeComplete && len(verdict.Evicted) > 0 && len(c.answers) >= quorum.Intersecting
+	mayInherit := c.isCopy && verdict.Outcome == voting.OutcomeIncomplete && c.standing.HasDepartures()
+	return mayInherit || verdict.Outcome != voting.OutcomeComplete && len(verdict.Evicted) > 0 && len(c.answers) >= quorum.Intersecting
 }
 
 // consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
@@ -35,11 +37,14 @@ func (c *comparison) consultCheckpoints() voting.Verdict {
 		return verdict
 	}
 	c.askForCheckpoints(verdict.Evicted)
-	return c.evaluate()
+	if verdict = c.evaluate(); verdict.Outcome != voting.OutcomeComplete && len(c.claims) > 0 && c.fetcher.hasEveryRecord() {
+		c.service.Checkpoints.InheritCoverage(c.cell.Range, c.standing.Ledger.GetEpoch(), c.buildSurvey().IsCovered)
+	}
+	return verdict
 }
 
 // askForCheckpoints sets claims to the checkpoints of the sources in the group, and fetches the records that those list.
-// It leaves out a member that names all of evicted as former holders in the whole cell, and so has resolved none.
+// Except in a copy, it leaves out a member that names all of evicted as former holders in the whole cell, and so has resolved none.
 func (c *comparison) askForCheckpoints(evicted []voting.Tenure) {
 	fanout := c.service.Client.NewFanout(transport.ClassRepair, summaryTimeout)
 	request := wire.Encode(wire.MethodVerifyCheckpoints, &wire.VerifyCheckpoints{Range: c.cell.Range})
@@ -48,7 +53,7 @@ func (c *comparison) askForCheckpoints(evicted []voting.Tenure) {
 			named := result.answer.Report.FormerHolders.FindHolder(tenure.Position)
 			return named == nil || named.Keys != c.cell.Range
 		}
-		if c.cell.Group.Contains(result.member.Position()) && !c.hasLostRecord(result.member) && slices.ContainsFunc(evicted, mayCover) {
+		if c.cell.Group.Contains(result.member.Position()) && !c.hasLostRecord(result.member) && (c.isCopy || slices.ContainsFunc(evicted, mayCover)) {
 			fanout.Send(result.member, request)
 		}
 	}

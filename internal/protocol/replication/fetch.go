@@ -80,6 +80,13 @@ func (f *fetcher) isRetained() bool {
 	return !f.isAbandoned.Load()
 }
 
+// hasEveryRecord reports whether the fetcher has stored all that it was given, once it is idle.
+func (f *fetcher) hasEveryRecord() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.isFull && !f.isDiskFailed && !f.isAbandoned.Load() && len(f.unfetched) == 0
+}
+
 // isStopped reports that the local store cannot take every record of the cell, so that no further member needs listing.
 func (f *fetcher) isStopped() bool {
 	if !f.isRetained() {

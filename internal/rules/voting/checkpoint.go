@@ -45,6 +45,14 @@ func (l *Ledger) SelectCoverable(cell record.Range, evicted []Tenure) []Tenure {
 	return slices.DeleteFunc(slices.Clone(evicted), func(tenure Tenure) bool { return l.isFormerHolder(tenure.Position, cell) })
 }
 
+// MayInherit reports whether a checkpoint of the node's present keys in cell may cover what Survey.IsCovered in a comparison from epoch,
+// whatever its outcome, if all records of its sources were stored. The keys are unresolved, and none can have been lost or pruned since.
+func (l *Ledger) MayInherit(cell record.Range, epoch Epoch) bool {
+	return l.resolved.selectKeys(func(status keyStatus) bool {
+		return status.state != StateOutside && status.state != StateComplete && status.since <= epoch
+	}).Covers(cell)
+}
+
 // HasListedKeys reports whether intact, the keys of a store's undamaged records, include all of listed. Both are ascending.
 func HasListedKeys(intact, listed []record.Key) bool {
 	for _, key := range intact {
@@ -65,9 +73,9 @@ type Checkpoints struct {
 	ResolveTenure func(Tenure) Tenure
 }
 
-// isCovered reports whether the asker has every record of the cell that depends on evicted. Each key needs the asker's own checkpoint,
+// IsCovered reports whether the asker has every record of the cell that depends on evicted. Each key needs the asker's own checkpoint,
 // or those of more members of the present group than may lie. A former member of the group is trusted with nothing.
-func (s *Survey) isCovered(evicted Tenure) bool {
+func (s *Survey) IsCovered(evicted Tenure) bool {
 	if s.Checkpoints.ResolveTenure == nil {
 		return false
 	}

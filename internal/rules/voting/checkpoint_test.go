@@ -33,6 +33,13 @@ func (member *modelMember) createCheckpoint() {
 	}
 }
 
+func (member *modelMember) inheritCheckpoint(survey *Survey) {
+	covered := slices.DeleteFunc(slices.Clone(member.table.evicted), func(tenure Tenure) bool { return !survey.IsCovered(tenure) })
+	if len(covered) > 0 && member.ledger.MayInherit(record.FullRange, member.ledger.GetEpoch()) {
+		member.checkpoint = modelCheckpoint{member.records, covered}
+	}
+}
+
 func (member *modelMember) verifyCoverage() cellreport.CoverageList {
 	if len(member.checkpoint.evicted) == 0 || !HasListedKeys(member.records.listKeys(), member.checkpoint.records.listKeys()) {
 		return nil
@@ -277,8 +284,8 @@ func TestCoverageIsByKeyAndIncarnation(t *testing.T) {
 			survey.Group, survey.Sources = append(survey.Group, position), append(survey.Sources, Source{Position: position})
 			survey.Checkpoints.Claimed[position] = claimed
 		}
-		if actual := survey.isCovered(evicted); actual != testCase.expected {
-			t.Errorf("%s: isCovered = %t, expected %t", testCase.name, actual, testCase.expected)
+		if actual := survey.IsCovered(evicted); actual != testCase.expected {
+			t.Errorf("%s: IsCovered = %t, expected %t", testCase.name, actual, testCase.expected)
 		}
 	}
 }

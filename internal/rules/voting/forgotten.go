@@ -21,7 +21,7 @@ func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 }
 
 func (s *Survey) isForgotten(evicted Tenure) bool {
-	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone && !s.isCovered(evicted)
+	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone && !s.IsCovered(evicted)
 }
 
 // appendSilentReturners appends the returned members near the cell that are not sources to silent.

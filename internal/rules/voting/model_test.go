@@ -224,6 +224,9 @@ func (m *model) compare(asker *modelMember, order []*modelMember) Outcome {
 	if lacksSpace {
 		verdict.Outcome = min(verdict.Outcome, OutcomeIncomplete)
 	}
+	if !lacksSpace {
+		asker.inheritCheckpoint(&survey)
+	}
 	asker.ledger.ApplyComparison(Comparison{Keys: record.FullRange, Epoch: asker.ledger.GetEpoch(), Outcome: verdict.Outcome, IsFirstTenure: verdict.RulesOutFormerHolder(asker.tenure.Position)})
 	if verdict.Outcome == OutcomeComplete {
 		m.checkComplete(asker)

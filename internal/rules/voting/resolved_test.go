@@ -63,3 +63,30 @@ func TestCoverableEvictions(t *testing.T) {
 		}
 	}
 }
+
+func TestInheritanceNeedsEveryFetchedRecord(t *testing.T) {
+	cell := buildRange(10, 19)
+	for name, testCase := range map[string]struct {
+		during   func(*Ledger)
+		expected bool
+	}{
+		"take-over":    {func(ledger *Ledger) { ledger.SetResponsibility(wholeCell, nil, 0) }, true},
+		"loss":         {func(ledger *Ledger) { ledger.LoseRecords(record.RangeSet{buildRange(12, 12)}) }, false},
+		"not retained": {func(ledger *Ledger) { ledger.SetRetained(record.RangeSet{buildRange(10, 15)}) }, false},
+		"briefly not retained": {func(ledger *Ledger) {
+			ledger.SetRetained(nil)
+			ledger.SetRetained(wholeCell)
+		}, false},
+		"loss, and another comparison": {func(ledger *Ledger) {
+			ledger.LoseRecords(wholeCell)
+			ledger.ApplyComparison(Comparison{Keys: cell, Epoch: ledger.GetEpoch(), Outcome: OutcomeComplete})
+		}, false},
+	} {
+		ledger := NewLedger()
+		ledger.SetRetained(wholeCell)
+		epoch := ledger.GetEpoch()
+		if testCase.during(&ledger); ledger.MayInherit(cell, epoch) != testCase.expected {
+			t.Errorf("%s: MayInherit = %t, expected %t", name, !testCase.expected, testCase.expected)
+		}
+	}
+}

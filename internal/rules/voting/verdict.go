@@ -126,7 +126,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		tenure := holder.Tenure
 		switch presence := s.FindPresence(tenure); {
 		case s.Group.Contains(tenure.Position):
-		case presence == PresenceEvicted && s.isCovered(tenure):
+		case presence == PresenceEvicted && s.IsCovered(tenure):
 			continue
 		case presence == PresenceMember:
 			countPresent(tenure.Position, holder.Keys)

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/storage/checkpointlog"
@@ -180,4 +182,65 @@ func TestNewGroupSurvivesAnImmediatePowerLoss(t *testing.T) {
 			f.expectMissingKey("after the power loss", f.createRecordInGroup().Key, api.ErrNotFound)
 		})
 	}
+}
+
+// stallNearOldDepartures stops a member of the saved record's group, and crashes the others before its eviction. It returns that member.
+func (f *guardFixture) stallNearOldDepartures() *member {
+	f.ageNetwork(4 * waveCount)
+	stopped := f.nearest[0]
+	f.stopNode(stopped, true)
+	f.setActive(stopped, false)
+	f.restartAndSettle(f.nearest...)
+	f.waitForEvictions(f.getFarthest(), []*member{stopped})
+	f.expectLossAlarm("after the eviction", 2*f.networkFile.DepartureTimeout(), true)
+	return stopped
+}
+
+// No newcomer completes a comparison, and they displace every member that had a checkpoint.
+func TestStalledCellKeepsItsCheckpointsThroughJoins(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		stopped := f.stallNearOldDepartures()
+		for range groupSize {
+			f.joinAtKey()
+			f.sleep(settleDuration)
+		}
+		f.expectMissingKey("before the return", f.createRecordInGroup().Key, api.ErrUnavailable)
+		f.startNode(stopped)
+		f.setActive(stopped, true)
+		f.checkConvergence()
+		f.require(f.counts[string(exemptRevocation)] == 0, "the network needed the authority")
+	})
+}
+
+// The successor has space for a checkpoint, but not for the records that those of its group list.
+func TestFullMemberInheritsNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		f.stallNearOldDepartures()
+		full, leaver := f.nearest[groupSize], f.nearest[0]
+		full.disk.fs.SetLimit(full.disk.fs.GetAllocatedBytes())
+		f.askToLeave([]*member{leaver})
+		f.sleep(2 * f.networkFile.DepartureTimeout())
+		f.require(full.run.node.GetStatus().Responsibility.Contains(f.saved.Key) && !full.disk.keys[f.saved.Key], "%v is no full successor", full)
+		request := wire.Encode(wire.MethodVerifyCheckpoints, &wire.VerifyCheckpoints{Range: record.Span(f.saved.Key)})
+		coverage := decodeReply[wire.VerifiedCheckpoints](f, f.callHandler(f.nearest[1], full, request)).Coverage
+		f.require(len(coverage) == 0, "%v claims %v without the record", full, coverage)
+	})
+}
+
+func TestOlderStoreIsReportedAsALoss(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		restored := f.nearest[0]
+		snapshot := restored.disk.fs.CloneDurable()
+		f.stopNode(restored, false)
+		f.callThrough(f.nearest[1], f.writeRecord, f.createRecordInGroup())
+		f.restartAndSettle(restored)
+		f.restoreStore(restored, snapshot)
+		f.limitResponders(wire.MethodSummarize, restored)
+		f.restartAndSettle(restored)
+		alarms := strings.Join(restored.run.node.GetStatus().Alarms, "")
+		f.require(strings.Contains(alarms, "lost"), "the alarms are %q, expected one for lost records", alarms)
+	})
 }
