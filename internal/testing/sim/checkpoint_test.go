@@ -127,6 +127,7 @@ func TestLostTableDiscardsCheckpoints(t *testing.T) {
 		f.evictAndCheckpoint()
 		lost, intact := f.nearest[0], f.nearest[1]
 		f.removeMemberTables([]*member{lost})
+		f.limitResponders(wire.MethodSummarize, lost) // It would save new checkpoints at the end of its catch-up.
 		f.restartMembers([]*member{lost, intact})
 		f.require(!lost.hasCheckpoints() && intact.hasCheckpoints(), "expected checkpoints on %v, and none on %v", intact, lost)
 	})
