@@ -39,6 +39,9 @@ func init() {
 		}},
 		{"a full member inherits one", bySim("TestFullMemberInheritsNoCheckpoint"), []edit{{"protocol/replication/coverage.go", " && c.fetcher.hasEveryRecord()", ""}}},
 		{"inheritance outlasts a loss", detectByTest("rules/voting", "TestInheritanceNeedsEveryFetchedRecord"), []edit{{rules, " && status.since <= epoch", ""}}},
+		{"a clean stop saves none", bySim("TestCleanStopSavesTheDueCheckpoints"), []edit{
+			{"server/node/stop.go", "n.checkpoints.SaveCheckpoints(n.membership.GetStanding().Retained)", ""},
+		}},
 		{"the store need not have its keys", byModel, []edit{{rules, "return len(listed) == 0", "return true"}}},
 		{"claims from outside the group count", byModel, []edit{{rules, "!s.Group.Contains(source.Position)", "false"}}},
 		{"two claims suffice", byModel, []edit{{rules, "return keysByCount[quorum.Intersecting]", "return keysByCount[quorum.MaxMissing]"}}},

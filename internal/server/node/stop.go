@@ -16,6 +16,7 @@ const digestPageSize = 512
 // The process should exit afterwards. A node with a failed disk saves what it can, without a seal.
 func (n *Node) Stop() error {
 	sealer := n.membership.GetSealer()
+	n.checkpoints.SaveCheckpoints(n.membership.GetStanding().Retained) // The next start may stay unconfirmed.
 	sealer.EndVotes()
 	n.replication.Store.RefusePuts(n.runtime)
 	if n.store.FlushCatalog() != nil || n.getDiskFailure() != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -243,5 +244,19 @@ func TestOlderStoreIsReportedAsALoss(t *testing.T) {
 		f.restartAndSettle(restored)
 		alarms := strings.Join(restored.run.node.GetStatus().Alarms, "")
 		f.require(strings.Contains(alarms, "lost"), "the alarms are %q, expected one for lost records", alarms)
+	})
+}
+
+func TestCleanStopSavesTheDueCheckpoints(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		destroyed, holder := f.nearest[0], f.nearest[1]
+		f.destroyMember(destroyed)
+		f.require(f.waitUntil(time.Minute, 5*time.Millisecond, func() bool {
+			return f.getKnownState(holder, destroyed) == identity.StateDeparted && len(f.requestSummary(holder, f.saved.Key).Report.FormerHolders) == 0
+		}), "%v has not resolved the eviction", holder)
+		f.require(!holder.hasCheckpoints(), "%v has saved checkpoints without a delay", holder)
+		f.stopCleanly(holder)
+		f.require(holder.hasCheckpoints(), "%v has stopped without checkpoints", holder)
 	})
 }
