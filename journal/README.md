@@ -377,6 +377,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Uploads to overloaded disks got 503, or a late 429](bugs/overloaded-disks-reported-as-unavailable.md)
 - [The audit passed although the end of a running member's log was zeroed](bugs/own-log-zeroed-tail.md)
 - [A restore failed on a slow downlink with a long round trip](bugs/parallel-connections-on-a-slow-downlink.md)
+- [A full disk joined two lines of the access log](bugs/partial-access-log-line.md)
 - [A healed partition raises an alarm for a repaired eviction](bugs/partition-after-a-repaired-eviction.md)
 - [A killed node forgot its peers' new addresses](bugs/peer-address-lost-in-a-crash.md)
 - [A node that was public only by IPv6 raised no alarm](bugs/public-only-by-ipv6-raised-no-alarm.md)

@@ -3,8 +3,10 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -40,10 +42,11 @@ type accessLog struct {
 	path string
 	// hasAllUploads extends the log to the callers without a named token.
 	hasAllUploads bool
+	mutex         sync.Mutex // protects the end of the file
 }
 
 // appendEntry adds the time and the caller of r to entry. It opens the file each time, so a rename rotates the log.
-func (l accessLog) appendEntry(r *http.Request, entry accessEntry) error {
+func (l *accessLog) appendEntry(r *http.Request, entry accessEntry) error {
 	token := getCaller(r).token
 	if l.path == "" || token == nil && !l.hasAllUploads {
 		return nil
@@ -58,11 +61,31 @@ func (l accessLog) appendEntry(r *http.Request, entry accessEntry) error {
 	}
 	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = file.Write(line)
-		err = errors.Join(err, file.Close())
+		err = errors.Join(l.appendLine(file, line), file.Close())
 	}
 	if err != nil {
 		return fmt.Errorf("write the access log: %w", err)
 	}
 	return nil
+}
+
+// logFile is the subset of os.File that appendLine calls.
+type logFile interface {
+	io.WriteSeeker
+	Truncate(size int64) error
+}
+
+// appendLine removes the part of line that a full disk has taken, which would make the next line invalid.
+func (l *accessLog) appendLine(file logFile, line []byte) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	writtenBytes, err := file.Write(line)
+	if err == nil || writtenBytes == 0 {
+		return err
+	}
+	start, seekErr := file.Seek(-int64(writtenBytes), io.SeekCurrent)
+	if seekErr != nil {
+		return errors.Join(err, seekErr)
+	}
+	return errors.Join(err, file.Truncate(start))
 }

@@ -110,7 +110,7 @@ func New(config Config) *Gateway {
 		pruneLogDirectory:    config.PruneLogDirectory,
 		logger:               config.Logger,
 		access:               newAccessPolicy(config),
-		accessLog:            accessLog{config.AccessLogPath, config.LogsAllUploads},
+		accessLog:            accessLog{path: config.AccessLogPath, hasAllUploads: config.LogsAllUploads},
 		uploadBudget:         semaphore.NewWeighted(budgetBytes),
 		readBudget:           newReadBudget(),
 		documentBudget:       documentBudget,
