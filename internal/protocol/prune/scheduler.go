@@ -432,7 +432,7 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 
 func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditResult) {
 	if state.runningCount--; finished.survey.isSkipped {
-		if s.unsurveyedCount--; s.unsurveyedCount == 0 {
+		if s.unsurveyedCount--; s.unsurveyedCount <= minWindowCount { // The last ones may be waiting for stalled members.
 			s.service.Store.ResumeHoles()
 		}
 		s.window.removeAudit(finished)

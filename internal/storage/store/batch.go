@@ -139,7 +139,10 @@ func (s *Store) newBatchReader(keys []record.Key, level checkLevel) *batchReader
 func (r *batchReader) visitAll(visit func(indexes []int, contents [][]byte) bool) {
 	for shouldContinue := true; shouldContinue && len(r.unread) > 0; {
 		current := r.planChunk(bufferSize)
-		r.readSpans(current.spans)
+		startedAt := r.runtime.Now()
+		if r.readSpans(current.spans); r.isProof {
+			r.yieldToUploads(startedAt)
+		}
 		shouldContinue = r.visitChunk(current, visit)
 		current.release()
 	}

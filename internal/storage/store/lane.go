@@ -32,6 +32,8 @@ const (
 type laneRequest struct {
 	records     []record.Record
 	storedBytes int64 // reserved by the caller, and charged to the segment on success
+	// isBackground reports that no client waits for the request.
+	isBackground bool
 
 	signal sched.Signal
 	isDone bool
@@ -55,6 +57,10 @@ type lane struct {
 func (l *lane) seal() { _ = l.submit(&laneRequest{}) } // A segment without a footer is scanned at the next Open.
 
 func (l *lane) submit(request *laneRequest) error {
+	if l.id == laneClientSmall || l.id == laneGainedSmall {
+		l.store.smallUploads.addPending(1)
+		defer l.store.smallUploads.addPending(-1)
+	}
 	l.mutex.Lock()
 	if l.queue = append(l.queue, request); len(l.queue) > 1 {
 		request.signal = l.store.runtime.NewSignal()
@@ -74,7 +80,11 @@ func (l *lane) submit(request *laneRequest) error {
 	group := slices.Clone(l.queue[:count])
 	l.mutex.Unlock()
 
+	startedAt := l.store.runtime.Now()
 	err := l.commitGroup(group)
+	if l.kind == kindBulk && !slices.ContainsFunc(group, func(member *laneRequest) bool { return !member.isBackground }) {
+		l.store.yieldToUploads(startedAt)
+	}
 
 	l.mutex.Lock()
 	if l.queue = slices.Delete(l.queue, 0, count); len(l.queue) > 0 {

@@ -86,7 +86,7 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 	if priority == quota.PriorityClient {
 		s.recordRequest()
 	}
-	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes})
+	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes, isBackground: priority != quota.PriorityClient})
 	if err != nil {
 		s.account.Release(storedBytes)
 	}

@@ -217,9 +217,11 @@ func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) er
 	err := s.files.useFile(target, func(file vfs.File) (err error) {
 		for _, hole := range holes.subtract(lostTail) {
 			punch := func() error { return file.PunchHole(int64(hole.start), hole.getLength()) }
+			startedAt := s.runtime.Now()
 			if err := s.account.RetryWithReserve(func() error { return s.disk.modify(punch) }); err != nil {
 				return err
 			}
+			s.yieldToUploads(startedAt)
 		}
 		info, err = file.Stat()
 		return err

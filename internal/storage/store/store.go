@@ -89,6 +89,7 @@ type Store struct {
 	streamResumedAt sched.Instant
 	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
 	hasServedRequest atomic.Bool
+	smallUploads     uploadTracker
 
 	isClosed, areReadErrorsPermanent atomic.Bool
 	// missingData is constant after Open.
