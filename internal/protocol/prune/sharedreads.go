@@ -23,8 +23,10 @@ const (
 
 // digestSet is the digests of ascending keys under one nonce. held marks those that have been computed.
 type digestSet struct {
-	nonce   proof.Nonce
-	keys    []record.Key
+	nonce proof.Nonce
+	keys  []record.Key
+	// bounds is the span of keys while the challenge is waiting. Every read compares it with its own.
+	bounds  record.Range
 	held    proof.Bitmap
 	digests []proof.Digest
 	// scattered has those of keys that are cheaper to read together with those of other challenges.
@@ -67,7 +69,7 @@ type sharedReads struct {
 func (s *sharedReads) addChallenge(challenge *digestSet, now sched.Instant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.waiting = append(s.waiting, challenge)
+	s.waiting, challenge.bounds = append(s.waiting, challenge), record.Span(challenge.keys...)
 	if len(challenge.scattered) > 0 {
 		s.scatteredAt = now
 	}
@@ -84,8 +86,9 @@ func (s *sharedReads) removeChallenge(challenge *digestSet) {
 func (s *sharedReads) listRecipients(keys []record.Key) (recipients []*digestSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	bounds := record.Span(keys...)
 	for _, challenge := range s.waiting {
-		if _, overlaps := record.Span(keys...).Intersect(record.Span(challenge.keys...)); overlaps && len(recipients) < maxRecipientCount {
+		if _, overlaps := bounds.Intersect(challenge.bounds); overlaps && len(recipients) < maxRecipientCount {
 			recipients = append(recipients, challenge)
 		}
 	}
@@ -113,9 +116,8 @@ func (s *sharedReads) shareRecords(recipient *digestSet, keys []record.Key, inde
 	var sharedIndexes []int
 	var sharedContents [][]byte
 	s.runIfWaiting(recipient, func() {
-		bounds := record.Span(recipient.keys...)
 		for position, index := range indexes {
-			if !bounds.Contains(keys[index]) {
+			if !recipient.bounds.Contains(keys[index]) {
 				continue
 			}
 			sharedIndex, isShared := slices.BinarySearchFunc(recipient.keys, keys[index], record.Key.Compare)

@@ -36,8 +36,8 @@ func (t *uploadTracker) addPending(delta int) {
 // waitUntilIdle returns once no upload is pending, or after timeout.
 func (t *uploadTracker) waitUntilIdle(runtime sched.Runtime, timeout time.Duration) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if t.pendingCount == 0 || timeout <= 0 {
+		t.mutex.Unlock()
 		return
 	}
 	signal := runtime.NewSignal()
@@ -45,6 +45,7 @@ func (t *uploadTracker) waitUntilIdle(runtime sched.Runtime, timeout time.Durati
 	t.mutex.Unlock()
 	signal.Wait(timeout)
 	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.waiters = slices.DeleteFunc(t.waiters, func(other sched.Signal) bool { return other == signal })
 }
 
