@@ -121,6 +121,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Churn without enough CPU](decisions/congestion.md)
 - [An overload that sustained itself](decisions/wide-overload.md)
 - [Clients' requests kept an overload alive](decisions/load-shedding.md)
+- [The full length of the churn benchmark](decisions/full-length-churn.md)
 - [Read latency under churn](decisions/churn-read-latency.md)
 - [Uploads that fail under churn](decisions/failed-uploads.md)
 - [Runs of the churn benchmark before the first release](decisions/churn-runs.md)

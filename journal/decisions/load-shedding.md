@@ -49,6 +49,26 @@ With only those changes and a limit of 1.5 s, real processes still made 9 reads,
 
 `TestOverloadEndsWhileClientsGoOn` has the simulated case, and a mutation removes the shedding.
 
+## Real processes with all changes
+
+Each row ran the two builds side by side, once, on 3 cores each of a busy machine. Both networks were confined to one shared core for 40 to 50 s. Calls are per node and second.
+
+| Network | | Without the changes | With them |
+| --- | --- | --- | --- |
+| 130 nodes on 8 rings, whose load takes a third of the cores | Reads; pings, in the first 25 s afterwards | 21; 9.6 | 12; 5.6 |
+| | All vote after | About 50 s | About 55 s |
+| | Failed reads; uploads | 15%; 26% | 15%; 25% |
+| 210 nodes on 16 rings, at the priority of their load generator | Reads; pings, 4 minutes afterwards | 23.6; 7.9 | 2.6; 2.9 |
+| | Summaries; requests for evictions | 8.4; 2.3 | 15.2; 4.7 |
+| | Sampled nodes that vote | **0 of 38** | **0 of 36** |
+| | Logged evictions, for at most 25 departures | **61** | **32** |
+
+**So real processes show that the clients' part of the loop is gone, but not that an overload ends sooner.** With ample spare capacity both builds recover.
+
+**A second loop remains where the disk is starved too.** In the last case the nodes shared a loop device, whose worker competed with thousands of threads. An fsync took over 20 s, so three quarters of the nodes reported a hung disk.
+Such a node loses its lease and is polled for eviction. After each fsync it gets a lease again and starts a catch-up, which keeps the cores and so the device full. That is my reading of the logs, without a control.
+The original collapse also had a slow disk. Two ideas are left: a node whose own disk hangs starts no eviction, and a catch-up waits until its node's fsyncs are prompt.
+
 ## Rejected
 
 | Option | Why |
