@@ -26,7 +26,7 @@ A batch is skipped on a link that cannot take it within a second, and for a grou
 | Answer from the index | The cheapest, but a rerun would no longer replace a damaged copy. Not built. |
 | A write without a body | Chosen. The holder reads its copy from the device, as for a repeated write, and applies the same rule for a receipt. It asks 5 holders first. |
 
-A confirmation is a random read where a first import appends, so a rerun is about as fast as the first import, not faster.
+A confirmation is a random read where a first import appends, so a rerun was only about as fast as the first import, until its requests went in key order (below).
 
 **A check needs no signatures.** Nobody logs its proofs, and the connection authenticates the holder. A first design returned the digests themselves. A member without the record could then have passed the challenge on to a holder, so the reply is a hash that includes both positions.
 
@@ -47,6 +47,80 @@ The parent's keys are one set in memory, so a moved file is not sent again.
 
 **The local side of an import** took 35 µs per file, which bounds `--parent`. boxo's directory searches all links at each addition (15%), and each file had its own `lstat` (6%) and goroutine (15%). Without those it takes 25 µs, partly in parallel.
 
+## The full size
+
+At 200,000 files and 400 MiB, three targets were missed: the import, `--parent` and the rerun. `perf` on 12 nodes and 2 cores of a busy Xeon gave these floors, as the samples in work that any design must do:
+
+| Command | Necessary work | CPU-seconds, of those measured then |
+| --- | --- | --- |
+| `import` | 631 MB are hashed 9 times, cross TCP 7.4 times and TLS 6.4 times, and are written and synced 7 times | 16 of 45 |
+| `--parent` | 4 system calls for each file, and one hash of all bytes. A modification time would save both, but is weaker evidence. | 1.9 of 5.1 |
+| Rerun | The same, and 3.2 GB from the devices. They took a million reads, because a store sorts by key and the client asked in the order of its files. | Not computed |
+| `export` | Creating, writing and renaming 200,000 files | 8 of 21 in the client |
+
+Each row adds one change, and is one run on ext4 in memory, with the later steps after the stores had sorted. A cell has seconds, and CPU-seconds of the client and the nodes together.
+The machine's speed drifts by about 15%: the last row changes nothing that these steps use.
+
+| Change | `import` | `--parent` | Rerun | `check` |
+| --- | --- | --- | --- | --- |
+| Before | 22.2; 40.0 | 3.7; 4.5 | 19.0; 29.6 | 30.4; 52.6 |
+| Requests in key order | 19.3; 35.3 | 3.8; 5.1 | 7.9; 13.8 | 17.1; 28.9 |
+| Files and chunks are read and hashed ahead, across directories | 17.5; 33.3 | 2.9; 3.9 | 7.4; 12.9 | 15.5; 29.4 |
+| Directories are prefetched; a batch's results omit the replicas | 16.4; 31.1 | 2.0; 3.7 | 7.0; 12.8 | 14.6; 28.1 |
+| Later changes to `export` | 14.8; 28.6 | 2.0; 3.6 | 7.6; 14.3 | 16.1; 31.1 |
+
+**Key order.** The client sorts a window of up to 32,768 keys or 32 MiB, and has two in progress. Adjacent keys share holders, and lie close together on them, so one read covers several.
+That needs a deposit which is a fair share of a store. In a large store each record is still a seek, and only the shared messages remain.
+Sorting the whole deposit would need a second pass over the input, which a pipe or a CAR stream does not allow. Larger requests would let the holder sort, but only 25,000 keys are dense enough.
+
+**Not done.** The 400 MiB file takes about 40% of the nodes' time, in the path of a single upload. Four batches in progress, not two, would overlap more, but on a 20 Mbit/s uplink two of them would miss their admission, by calculation.
+
+**A bug.** With `--parallel` above 256, a request had more than 256 frames. The client took the 400 for a gateway without batches, and sent every record alone.
+
+## Other shapes
+
+Seconds before and after these changes, one run each on the same cores. A store's sort sometimes overlaps the step after an import.
+
+| Command | 100 chains of 100 directories | 20,000 files, 2 in each directory | 100,000 files in one directory | 1,500 files of 300 KB | 50,000 files with 101 contents |
+| --- | --- | --- | --- | --- | --- |
+| `import` | 1.7, 1.3 | 2.9, 1.5 | 11.4, 6.3 | 14.5, 10.2 | 1.2, 1.1 |
+| `--parent`, nothing changed | 3.0, 1.0 | 4.3, 0.7 | 9.3, FLATPARENT | 1.3, 0.9 | 1.0, 0.9 |
+| `ls -R` | 2.4, 0.5 | 2.4, 0.5 | 3.9, 2.6 | 1.2, 0.1 | 0.3, 0.2 |
+| `export` | 6.9, 5.6 | 4.5, 2.8 | 12.2, 9.8 | 7.7, 7.2 | 4.9, 4.2 |
+| `check` | 5.4, 1.9 | 6.4, 2.3 | 24.6, 12.8 | 3.7, 3.1 | 3.3, 0.5 |
+| `import --car` of saved blocks | 1.3, 0.5 | 2.2, 0.8 | After: 3.5 | 1.7, 1.4 | 0.1, 0.1 |
+| `receipt create` | 18.0, 10.3 | Before: 25.3 | | 4.8, 3.7 | Before: 0.3 |
+
+With two adjacent nodes killed, or paused, no command on the second tree took over 1.3 times as long. The first checks after a pause wait 4 s for the stalled holders.
+
+Loopback hid the worst gap. This kernel has no `netem`, so a proxy added 40 ms between the client and the gateway; the nodes had no delay.
+
+| At 40 ms | Before | After | Change |
+| --- | --- | --- | --- |
+| `export --car` of 4,000 files, 2 in each directory | Over 12 | 1.0 | One queue of the next blocks. The read-ahead had ended at each block with links. |
+| The same of 10,000 files in one directory | Over 12 | 1.4 | |
+| The same of 200 files of 300 KB | 9.3 | 0.7 | |
+| `check --cid` of their manifest | 6.1 | 2.9 | Directories are cached. Both runs compare 8 files at once, where there had been one. |
+| `receipt create` of the 4,000 files | 8.8 | 4.2 | Directories are read in batches. |
+
+The CAR files still equal those of `ipfs dag export` and of the gateway, byte for byte.
+The prefetcher takes blocks in depth-first order, because blocks that the walk needs much later would otherwise fill its 64 MiB. It first cancelled a queued read that the walk asked for, which made single reads of a large directory's shards.
+
+| Records of 1 KB per second, 4 requests at once, keys in random order | Go client | HTTP, responses not parsed | Go client, two nodes paused |
+| --- | --- | --- | --- |
+| Batch write (single uploads: 4,000) | 20,700 | 28,400 | 24,500 |
+| Batch read | 62,300 | 123,400 | 53,000 |
+| Confirmation | 62,800 | 58,600 | 60,200 |
+| Check | 17,300 | 19,500 | 4,600, with the 4 s |
+| Receipt | 1,500 | 1,400 | 2,000 |
+
+**What remains.**
+
+- A receipt costs 0.9 ms of the nodes' CPU for each small record, 11 times its upload, and 0.7 ms to verify. That is [its 7 signatures](receipts.md#what-is-signed). A signature over a list would remove most of it on a dozen nodes, and nothing among 40,000.
+- `--parent` is hardly faster than an import where most blocks are directories or shards, because it must read and rebuild them all.
+- The gateway's CAR stream reads 10 raw blocks ahead, but no directory.
+- `export` resolves each path from its root, so a file at depth 50 costs 5 times one at depth 2.
+
 ## CAR files
 
 go-car reads and writes the format. boxo's gateway package would have served it too, but it brings its own routing, path resolution and memory use, and the gateway's budget must bound a tree that repeats its subtrees.
@@ -55,7 +129,7 @@ The blocks and their order equal those of Kubo 0.40.1's gateway for 25 requests,
 
 ## Alternating runs
 
-50,000 files of 1 KB and one of 100 MiB, 12 nodes on 6 cores that other work shared, ext4 in memory. Seconds, in the order of the runs:
+Before the work on the full size: 50,000 files of 1 KB and one of 100 MiB, 12 nodes on 6 cores that other work shared, ext4 in memory. Seconds, in the order of the runs:
 
 | Command | a6acd1e | Now |
 | --- | --- | --- |
