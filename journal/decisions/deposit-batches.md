@@ -73,6 +73,12 @@ The machine's speed drifts by about 15%: the last row changes nothing that these
 That needs a deposit which is a fair share of a store. In a large store each record is still a seek, and only the shared messages remain.
 Sorting the whole deposit would need a second pass over the input, which a pipe or a CAR stream does not allow. Larger requests would let the holder sort, but only 25,000 keys are dense enough.
 
+The import's peak memory rose from 101 to 309 MiB, and that of `check` is 139.
+
+**One `renameat2` for each exported file**, relative to its open directory, replaced two `lstat`s and three path walks: 10.3, 12.6 and 14.7 s became 8.7, 10.1 and 12.9 in alternating runs.
+
+**No gain:** recycling a holder's request buffers, and hashing a batch in SIMD lanes at the gateway. The nodes took 24.0, 21.7 and 22.4 CPU-seconds without, and 23.6, 21.0 and 23.1 with both. They were dropped.
+
 **Not done.** The 400 MiB file takes about 40% of the nodes' time, in the path of a single upload. Four batches in progress, not two, would overlap more, but on a 20 Mbit/s uplink two of them would miss their admission, by calculation.
 
 **A bug.** With `--parallel` above 256, a request had more than 256 frames. The client took the 400 for a gateway without batches, and sent every record alone.
@@ -84,7 +90,7 @@ Seconds before and after these changes, one run each on the same cores. A store'
 | Command | 100 chains of 100 directories | 20,000 files, 2 in each directory | 100,000 files in one directory | 1,500 files of 300 KB | 50,000 files with 101 contents |
 | --- | --- | --- | --- | --- | --- |
 | `import` | 1.7, 1.3 | 2.9, 1.5 | 11.4, 6.3 | 14.5, 10.2 | 1.2, 1.1 |
-| `--parent`, nothing changed | 3.0, 1.0 | 4.3, 0.7 | 9.3, FLATPARENT | 1.3, 0.9 | 1.0, 0.9 |
+| `--parent`, nothing changed | 3.0, 1.0 | 4.3, 0.7 | 9.3, 5.7 | 1.3, 0.9 | 1.0, 0.9 |
 | `ls -R` | 2.4, 0.5 | 2.4, 0.5 | 3.9, 2.6 | 1.2, 0.1 | 0.3, 0.2 |
 | `export` | 6.9, 5.6 | 4.5, 2.8 | 12.2, 9.8 | 7.7, 7.2 | 4.9, 4.2 |
 | `check` | 5.4, 1.9 | 6.4, 2.3 | 24.6, 12.8 | 3.7, 3.1 | 3.3, 0.5 |
