@@ -58,7 +58,17 @@ Spilling heads to a temporary file would have left the member tables in memory, 
 | 64 | 66,000 | 84,000 and 282,000 | 1,188 MiB |
 
 Walking the ring for every key and log took 0.8 µs each. Within half a ring, the first and the last key of a batch find every omitted member, so the others are walked only to name one.
-Small batches are bound by their 8 signatures.
+Small batches are bound by their 8 signatures: 65% of the CPU time, beside 12% for the comparison with the network logs and 10% for garbage collection.
+
+The 282,000 were mostly other jobs' use of those cores. On 2 reserved cores of a busy Xeon, with batches of 64, in alternating runs:
+
+| Ed25519 | Deletions per CPU-second | Per second |
+| --- | --- | --- |
+| Go's | 62,700; 63,600; 68,500 | 119,600; 120,000; 131,100 |
+| `curve25519-voi` with `VerifyOptionsStdLib` | 71,800; 88,900; 60,800 | 132,400; 172,800; 111,600 |
+
+Four times the first row is 480,000 to 525,000, but 8 idle cores were not measured. The library was not adopted: its gain is within the noise, its last change is from 2023, and it would decide which signatures are valid.
+Batch verification uses the cofactor, and so accepts signatures that the format refuses.
 
 ## `fetch --all`
 
