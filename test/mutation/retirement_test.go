@@ -68,6 +68,12 @@ func init() {
 		{"silent members need no witnesses", byMembership("TestThirdSilentMemberNeedsWitnesses"), []edit{
 			{"protocol/membership/eviction.go", " + len(s.listOtherSilent(view, subject))", ""},
 		}},
+		{"no missed eviction is on the panel", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
+			{"protocol/membership/witness.go", "if slices.Contains(missed, position) {", "if slices.Contains(missed[:0], position) {"},
+		}},
+		{"evictions before a restart are on no panel", byMembership("TestOnlyMissedEvictionsOnThePanelCount"), []edit{
+			{"protocol/membership/witness.go", "\t\treturn missedCount\n", "return 0\n"},
+		}},
 		{"missed evictions displace no witness", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
 			{"rules/lease/replacement.go", "t.otherCount-selectHonestBound(t.missedCounts)", "t.otherCount"},
 		}},

@@ -118,7 +118,7 @@ type EvictReply struct {
 	UnacknowledgedCount, RevokedCount uint8
 	// IsNewcomer reports that the signer may have become active without the subject's knowledge.
 	IsNewcomer bool
-	// MissedOrdinal is one more than the number of evictions that the subject has missed, or zero if that is unknown or it has missed a revocation.
+	// MissedOrdinal is one more than a bound on the evictions from its panel that the subject has missed, or zero if that is unknown or it has missed a revocation.
 	MissedOrdinal uint16
 }
 

@@ -29,6 +29,8 @@ type leaseState struct {
 	polled []placement.Position
 	// matchingHistories has the members of the panel that have had the same tombstones and statements as this process.
 	matchingHistories []placement.Position
+	// latestEvictions has the last evictions that missedRemovals has counted in this process, in that order.
+	latestEvictions []placement.Position
 	// disputed has the members with an eviction that did not verify in this view.
 	disputed       []placement.Position
 	disputes       disputeQueue

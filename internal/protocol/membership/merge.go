@@ -36,7 +36,9 @@ func (s *Service) storeMember(member *identity.Member) bool {
 	if standing == nil { // The table is being loaded.
 		return true
 	}
-	s.leases.missedRemovals.addMember(member, previous)
+	if s.leases.missedRemovals.addMember(member, previous) {
+		s.leases.noteEviction(member.Position())
+	}
 	if snapshot := &s.table.retirement.snapshot; snapshot.Retires(getTenure(member)) || member.Position() == s.position && snapshot.Omits(getTenure(member)) {
 		s.retirer.requestPass()
 	}

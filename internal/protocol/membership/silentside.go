@@ -26,16 +26,19 @@ var maxSilentCount = quorum.OverOneThird(quorum.PanelSize)
 type missedRemovalsByGrantee map[placement.Position]lease.MissedRemovals
 
 // addMember counts member, which supersedes previous in the table. previous is nil for an unknown member.
-func (m missedRemovalsByGrantee) addMember(member, previous *identity.Member) {
+// It reports whether member counts as an eviction.
+func (m missedRemovalsByGrantee) addMember(member, previous *identity.Member) (isEviction bool) {
 	mayHaveBeenActive := previous == nil || previous.IsPresent()
+	isEviction = len(member.Evictions) > 0 && (mayHaveBeenActive || previous.Incarnation < member.Incarnation)
 	for position, missed := range m {
 		if member.State == identity.StateRevoked && mayHaveBeenActive {
 			missed.RevokedCount = min(missed.RevokedCount, math.MaxUint8-1) + 1
-		} else if len(member.Evictions) > 0 && (mayHaveBeenActive || previous.Incarnation < member.Incarnation) {
+		} else if isEviction {
 			missed.EvictedCount = min(missed.EvictedCount, math.MaxUint8-1) + 1
 		}
 		m[position] = missed
 	}
+	return isEviction
 }
 
 // resetCounts records that the grantee at position has every removal, and reports whether that is new.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -48,7 +49,7 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 	if missed, found := s.leases.missedRemovals[subject.Position()]; found {
 		vote.UnacknowledgedCount = min(vote.UnacknowledgedCount, missed.RevokedCount)
 		if missed.RevokedCount == 0 {
-			vote.MissedOrdinal = uint16(missed.EvictedCount) + 1
+			vote.MissedOrdinal = uint16(s.countEvictedGrantors(subject.Position(), int(missed.EvictedCount))) + 1
 		}
 	}
 	if grantee := s.leases.grantor.FindGrantee(subject.Position()); grantee != nil {
@@ -61,6 +62,32 @@ func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
 	vote.IsWitness = s.hasEveryEviction() && slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
 	vote.IsNewcomer = s.getSelf().GetRelativeIncarnation() > 0 || s.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
 	return vote
+}
+
+// maxKnownEvictionCount is below the value at which lease.MissedRemovals.EvictedCount saturates.
+const maxKnownEvictionCount = math.MaxUint8 - 1
+
+func (l *leaseState) noteEviction(position placement.Position) {
+	l.latestEvictions = append(l.latestEvictions[max(len(l.latestEvictions)+1-maxKnownEvictionCount, 0):], position)
+}
+
+// countEvictedGrantors bounds those of the last missedCount evicted members that would be on the panel of subject. Each has been replaced
+// by one member there. The caller holds mutex.
+func (s *Service) countEvictedGrantors(subject placement.Position, missedCount int) (count int) {
+	latest := s.leases.latestEvictions
+	if missedCount == 0 || missedCount > len(latest) {
+		return missedCount
+	}
+	missed := slices.Compact(slices.SortedFunc(slices.Values(latest[len(latest)-missedCount:]), placement.Position.Compare))
+	isOtherActive := func(member *identity.Member) bool {
+		return member.GetState() == identity.StateActive && !slices.Contains(missed, member.Position())
+	}
+	for _, position := range s.selectPanelWith(subject, missed, isOtherActive) {
+		if slices.Contains(missed, position) {
+			count++
+		}
+	}
+	return count
 }
 
 // notePanelHistory records whether reply, from the member of the node's panel at position, has the node's tombstones and statements.

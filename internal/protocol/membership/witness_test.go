@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -111,4 +112,28 @@ func TestThirdSilentMemberNeedsWitnesses(t *testing.T) {
 			t.Errorf("with %d silent members, needsNoWitnesses = %t, and %t with a revocation, expected %t and false", index+1, actual, withRevocation, expected)
 		}
 	}
+}
+
+func TestOnlyMissedEvictionsOnThePanelCount(t *testing.T) {
+	n := startTestNetwork(t, 40)
+	n.scheduler.RunFor(10 * time.Second)
+	n.processes[0].Crash()
+	view := n.services[0].GetStanding().View
+	panel := view.findPanel(view.Self.Position(), 1)
+	service := n.services[slices.Index(n.keys, panel[0].Certificate.PublicKey)]
+	others := slices.DeleteFunc(view.listOtherActive(), func(member *identity.Member) bool { return slices.Contains(panel, member) })
+	evict := func(members []*identity.Member, expectedCount uint16) {
+		for _, member := range members {
+			evicted := *member
+			evicted.Evictions = make([]identity.EvictionVote, 1)
+			service.storeMember(&evicted)
+		}
+		if actual := service.buildVote(view.Self).MissedOrdinal; actual != expectedCount+1 {
+			t.Errorf("after %d further evictions MissedOrdinal = %d, expected %d", len(members), actual, expectedCount+1)
+		}
+	}
+	evict(others[:10], 0)
+	evict(panel[1:4], 3)
+	service.leases.latestEvictions = nil // A restart keeps only the count.
+	evict(panel[4:5], 14)
 }

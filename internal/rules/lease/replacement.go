@@ -6,7 +6,8 @@ import "github.com/fenwick-commons/fenwick/internal/core/quorum"
 // compare itself with every eviction that the network has had, but each one that the subject has missed has displaced at most one signer.
 type ReplacementTally struct {
 	granteeCount, otherCount int
-	// missedCounts has each signer's number of evictions since the subject last had its table, if it has missed no revocation.
+	// missedCounts has each signer's bound on the members of the subject's panel that were evicted since the subject last had its table,
+	// if it has missed no revocation.
 	missedCounts []int
 }
 
