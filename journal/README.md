@@ -170,6 +170,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [An independent check of the rewritten safety rules](decisions/independent-check.md)
 - [An independent check of the promises at 1c66dc2](decisions/promise-check-1c66dc2.md)
 - [The manual, the installation and users' files, checked as a user](decisions/final-check-user.md)
+- [The first pass of the final check](decisions/final-check-first-pass.md)
 - [An independent check of checkpoints, revocation, recovery and store format 4](decisions/safety-rule-check.md)
 - [Whether changed fault tests stayed as strict](decisions/changed-tests.md)
 - [Reviews of changed code, and the tests that cover it](decisions/code-reviews.md)
