@@ -253,7 +253,8 @@ func (c *cluster) updateProcessIDs(nodes []*node) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, description := range descriptions {
-		nodes[slices.Index(names, description.Name)].pid = description.PID
+		updated := nodes[slices.Index(names, description.Name)]
+		updated.pid, updated.logPath = description.PID, description.LogFile
 	}
 	return err
 }

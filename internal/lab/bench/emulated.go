@@ -119,26 +119,26 @@ func (h emulatedHost) copyDevnet(template, name string) error {
 	return err
 }
 
+// runDevnetCommand also updates the process ID of the host's node.
 func (m *emulatedMachines) runDevnetCommand(index int, arguments ...string) error {
-	host := m.hosts[index]
-	_, err := host.RunCommand(m.session.options.Executable, append([]string{"devnet", "--dir", host.devnetDirectory}, arguments...)...)
-	if err == nil && (arguments[0] == "start" || arguments[0] == "restart") && len(m.hosts) > maxHostsPerCore*runtime.NumCPU() {
-		return host.lowerPriority()
+	host, current := m.hosts[index], m.nodes[index]
+	if _, err := host.RunCommand(m.session.options.Executable, append([]string{"devnet", "--dir", host.devnetDirectory}, arguments...)...); err != nil {
+		return err
 	}
-	return err
-}
-
-// lowerPriority lets the emulator run before the node of h. Linux shares the cores equally among sessions, and each node has its own.
-func (h emulatedHost) lowerPriority() error {
-	share, err := devnet.Open(h.devnetDirectory)
+	share, err := devnet.Open(host.devnetDirectory)
 	if err != nil {
 		return err
 	}
-	nodes, err := share.ListNodes()
-	for _, current := range nodes {
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", current.PID), []byte(crowdedNiceValue), 0) // A kernel without this file does not group by session.
+	descriptions, err := share.FindNodes(current.name)
+	if err != nil {
+		return err
 	}
-	return err
+	current.pid, current.logPath = descriptions[0].PID, descriptions[0].LogFile
+	// Linux shares the cores equally among sessions, and each node has its own. A kernel without this file does not.
+	if current.pid != 0 && len(m.hosts) > maxHostsPerCore*runtime.NumCPU() {
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", current.pid), []byte(crowdedNiceValue), 0)
+	}
+	return nil
 }
 
 func (m *emulatedMachines) applyAction(ctx context.Context, action machineAction, nodes ...*node) (time.Time, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 const (
@@ -33,6 +34,7 @@ type node struct {
 	dataDirectory string
 	profiler      string
 	pid           int
+	logPath       string
 }
 
 // condition returns nil if the node has reached a state, and otherwise says what it lacks.
@@ -96,8 +98,8 @@ func (s *session) waitUntil(ctx context.Context, goal string, nodes []*node, isM
 			}
 			for checkNode(index, current) != nil {
 				err := sleep(ctx, pollInterval)
-				if err == nil && current.pid != 0 {
-					err = checkProcess(current.pid)
+				if err == nil && current.pid != 0 && checkProcess(current.pid) != nil {
+					err = devnet.Node{Name: current.name, LogFile: current.logPath}.DescribeExit()
 				}
 				if err != nil {
 					return nil, fmt.Errorf("wait until %s: %w: %w", goal, err, describeShortfall(index))

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -171,17 +171,18 @@ func (c *Cluster) stopNodes(nodes []Node) error {
 	return c.signalNodes(nodes, ProcessStopped, signalTimeout, syscall.SIGKILL)
 }
 
-// readLogTail returns the last line of a node's log.
-func readLogTail(node Node) string {
-	file, err := os.Open(node.LogFile)
+// DescribeExit returns the error for a node whose process has ended. It quotes the last record of the node's log and the output after it, such as a panic.
+func (n Node) DescribeExit() error {
+	const maxScannedBytes, maxQuotedBytes = 4 << 20, 4 << 10
+	file, err := os.Open(n.LogFile)
 	if err != nil {
-		return err.Error()
+		return fmt.Errorf("%s has exited: %w", n.Name, err)
 	}
 	defer file.Close()
-	_, _ = file.Seek(-4096, io.SeekEnd) // Fails, and leaves the offset at zero, if the file is shorter.
+	_, _ = file.Seek(-maxScannedBytes, io.SeekEnd) // Fails, and leaves the offset at zero, if the file is shorter.
 	content, _ := io.ReadAll(file)
-	text := strings.TrimSpace(string(content))
-	return text[strings.LastIndexByte(text, '\n')+1:]
+	tail := bytes.TrimSpace(content[bytes.LastIndex(content, []byte("\ntime="))+1:])
+	return fmt.Errorf("%s has exited; %s ends with: %s", n.Name, n.LogFile, tail[:min(len(tail), maxQuotedBytes)])
 }
 
 // runParallel calls action for every item and returns the first error.

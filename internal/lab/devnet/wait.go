@@ -56,7 +56,7 @@ func (c *Cluster) waitForStatus(ctx context.Context, nodes []Node, check func(ap
 	return waitForNodes(ctx, nodes, func(node Node) (string, error) {
 		switch _, state := c.inspectProcess(node.Name); state {
 		case ProcessStopped:
-			return "", fmt.Errorf("%s has exited; %s ends with: %s", node.Name, node.LogFile, readLogTail(node))
+			return "", node.DescribeExit()
 		case ProcessPaused:
 			return "", nil
 		}
