@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -181,13 +182,18 @@ func RunUntilError(ctx context.Context, clientCount, requestCount int, operation
 	return measurement, context.Cause(ctx)
 }
 
-// retryOperation backs off exponentially for about 10 seconds. A wrong answer is final.
+// retryOperation backs off exponentially for about 20 seconds, or for 5 minutes while the answer is 429. A wrong answer is final.
 func retryOperation(ctx context.Context, operation Operation) error {
-	for delay := 10 * time.Millisecond; ; delay *= 2 {
-		err := operation()
-		if err == nil || errors.Is(err, ErrWrongAnswer) || ctx.Err() != nil || delay > 10*time.Second {
+	const maxDelay, failureTimeout, refusalTimeout = 5 * time.Second, 20 * time.Second, 5 * time.Minute
+	for delay, totalDelay := 10*time.Millisecond, time.Duration(0); ; delay = min(2*delay, maxDelay) {
+		err, timeout := operation(), failureTimeout
+		if statusError, ok := errors.AsType[*StatusError](err); ok && statusError.Code == http.StatusTooManyRequests {
+			timeout = refusalTimeout
+		}
+		if err == nil || errors.Is(err, ErrWrongAnswer) || ctx.Err() != nil || totalDelay > timeout {
 			return err
 		}
+		totalDelay += delay
 		time.Sleep(delay)
 	}
 }
