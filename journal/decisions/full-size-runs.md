@@ -88,3 +88,7 @@ Taking those cells over first would start that disk sooner, but it needs 11 s ev
 
 I repeated the wave because its baseline was already over the bounds, and 5 of its 20 founders ran simulator seeds at half the usual speed or less. [hand-off-yield.md](hand-off-yield.md) has a wave's profile.
 Joins read 8.7 to 8.9 bytes per byte freed in the background, against [7.67 under emulation](join-reads.md). Proofs account for 6.01 to 6.04; the rest was not attributed.
+
+## The series with direct reads
+
+**Question.** Do 80 machines reach 900 MB/s, and 610 with a paused and a slow neighbour, now that every proof comes from the device? One machine cannot answer it: the cells of 8 GB on 32 rings need 640 GB, and with smaller ones seeks decide the time.

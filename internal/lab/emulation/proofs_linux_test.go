@@ -27,7 +27,8 @@ func drawRecords(count int) (records []record.Record) {
 	return records
 }
 
-// BenchmarkProofsOnHardDisk reads 400 MB in challenges of 40 MB, alone and beside the uploads of the target's load.
+// BenchmarkProofsOnHardDisk reads 400 MB in challenges of 40 MB, alone, beside the uploads of the target's load,
+// and beside the writes of a returner that updates 33 cells a second.
 func BenchmarkProofsOnHardDisk(b *testing.B) {
 	requireNoError := func(err error) {
 		if b.Helper(); err != nil {
@@ -74,23 +75,32 @@ func BenchmarkProofsOnHardDisk(b *testing.B) {
 		b.ReportMetric(float64(work.ReadBytes)/1e6/float64(work.ReadSeekCount), "MB/seek")
 	}
 	b.Run("idle", readProofs)
-	var uploader sync.WaitGroup
-	var isStopping atomic.Bool
-	var uploadCount, uploadMilliseconds atomic.Int64
-	uploader.Go(func() {
-		for ; !isStopping.Load(); time.Sleep(350 * time.Millisecond) {
-			startedAt := time.Now()
-			if err := opened.Put(quota.PriorityClient, drawRecords(1)); err != nil {
-				b.Error(err)
-			}
-			uploadCount.Add(1)
-			uploadMilliseconds.Add(time.Since(startedAt).Milliseconds())
-		}
+	runWithWrites := func(name string, interval time.Duration, write func() error) {
+		b.Run(name, func(b *testing.B) {
+			var writers sync.WaitGroup
+			var isStopping atomic.Bool
+			var writeCount, writeMilliseconds atomic.Int64
+			writers.Go(func() {
+				for ; !isStopping.Load(); time.Sleep(interval) {
+					writers.Go(func() {
+						startedAt := time.Now()
+						if err := write(); err != nil {
+							b.Error(err)
+						}
+						writeCount.Add(1)
+						writeMilliseconds.Add(time.Since(startedAt).Milliseconds())
+					})
+				}
+			})
+			readProofs(b)
+			isStopping.Store(true)
+			writers.Wait()
+			b.ReportMetric(float64(writeMilliseconds.Load())/float64(writeCount.Load()), "ms/write")
+		})
+	}
+	runWithWrites("uploads", 400*time.Millisecond, func() error { return opened.Put(quota.PriorityClient, drawRecords(1)) })
+	runWithWrites("return", 30*time.Millisecond, func() error {
+		missed := drawRecords(1)
+		return errors.Join(opened.Put(quota.PriorityRepair, missed), opened.FlushCatalogFor(record.Span(missed[0].Key)))
 	})
-	b.Run("uploads", func(b *testing.B) {
-		readProofs(b)
-		b.ReportMetric(float64(uploadMilliseconds.Load())/float64(uploadCount.Load()), "ms/upload")
-	})
-	isStopping.Store(true)
-	uploader.Wait()
 }

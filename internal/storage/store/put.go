@@ -78,13 +78,15 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 		return err
 	}
 	s.pendingWriteBytes.Add(storedBytes)
-	defer func() {
-		if s.pendingWriteBytes.Add(-storedBytes) == 0 {
-			s.writesFinished.Notify()
-		}
-	}()
+	defer s.pendingWriteBytes.Add(-storedBytes)
 	if priority == quota.PriorityClient {
 		s.recordRequest()
+		s.pendingUploadCount.Add(1)
+		defer func() {
+			if s.pendingUploadCount.Add(-1) == 0 {
+				s.uploadsFinished.Notify()
+			}
+		}()
 	}
 	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes, isBackground: priority != quota.PriorityClient})
 	if err != nil {

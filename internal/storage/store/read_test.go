@@ -159,6 +159,10 @@ func TestWritesSlowAProofButDoNotStopIt(t *testing.T) {
 			return f.process.Now().Sub(startedAt)
 		}
 		idle := measureProof()
+		f.process.Go(func() { f.check(f.Put(quota.PriorityRepair, makeRecords(3, 1000))) })
+		if actual := measureProof(); actual != idle {
+			t.Errorf("a proof beside a write of fetched records took %v, expected %v as on an idle disk", actual, idle)
+		}
 		f.process.Go(func() { f.putEach(makeRecords(2, 1000)) })
 		if actual, limit := measureProof(), 2*idle+maxWritePause; actual <= idle || actual > limit {
 			t.Errorf("a proof beside a write took %v, expected over %v and at most %v", actual, idle, limit)

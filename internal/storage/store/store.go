@@ -84,9 +84,12 @@ type Store struct {
 	streamMutex                            sched.Mutex
 	pendingRewriteBytes, pendingWriteBytes atomic.Int64
 	batchReadBytes                         atomic.Int64
-	// writesFinished is notified when pendingWriteBytes falls to zero. streamMutex protects streamResumedAt.
-	writesFinished  sched.Signal
-	streamResumedAt sched.Instant
+	// directReadTime is the time.Duration of the latest direct read of a large batch.
+	directReadTime atomic.Int64
+	// uploadsFinished is notified when pendingUploadCount falls to zero. streamMutex protects streamResumedAt.
+	pendingUploadCount atomic.Int64
+	uploadsFinished    sched.Signal
+	streamResumedAt    sched.Instant
 	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
 	hasServedRequest atomic.Bool
 	smallUploads     uploadTracker
@@ -152,7 +155,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		directSlots:   sched.NewSemaphore(runtime, directQueueDepth),
 		tasks:         sched.NewTaskGroup(runtime, 5),
 		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
-		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(), writesFinished: runtime.NewSignal(),
+		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(), uploadsFinished: runtime.NewSignal(),
 		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
 	}
 	for id := range s.lanes {

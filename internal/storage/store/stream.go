@@ -13,9 +13,11 @@ const (
 	// directQueueDepth is the number of direct reads of large batches in progress. With a second one the disk's queue never runs
 	// empty, so the head stays on its track. See journal/decisions/direct-reads.md.
 	directQueueDepth = 2
-	// submissionDelay lets a direct read reach the disk before the next one, which could otherwise overtake it.
-	submissionDelay = time.Millisecond
-	// A disk on which a slot takes minSeekingWait to come free gives way to writes, for up to maxWritePause at a time.
+	// A direct read has to reach the disk before the next one, which could otherwise overtake it and cost two seeks.
+	// It gets 1/submissionDivisor of the time that the latest one took, within these bounds.
+	minSubmissionDelay, maxSubmissionDelay = time.Millisecond, 15 * time.Millisecond
+	submissionDivisor                      = 3
+	// A disk on which a slot takes minSeekingWait to come free gives way to uploads, for up to maxWritePause at a time.
 	minSeekingWait = 5 * time.Millisecond
 	maxWritePause  = 100 * time.Millisecond
 )
@@ -69,23 +71,26 @@ func (r *batchReader) startChunk() chunk {
 		remaining = remaining[len(reads):]
 		r.acquireDirectSlot()
 		next.direct.tasks.Go(func() {
+			startedAt := r.runtime.Now()
 			r.readSpans(reads)
+			r.directReadTime.Store(int64(r.runtime.Now().Sub(startedAt)))
 			r.directSlots.Release()
 			finished.Notify()
 		})
-		finished.Wait(submissionDelay)
+		finished.Wait(min(max(time.Duration(r.directReadTime.Load())/submissionDivisor, minSubmissionDelay), maxSubmissionDelay))
 	}
 	return next
 }
 
-// acquireDirectSlot also lets the running writes finish on a slow disk, in at most half of the time. An fsync is several requests
-// in a row, each of which would otherwise wait for the stream and cost it a seek. The caller holds streamMutex.
+// acquireDirectSlot also lets the running uploads finish on a slow disk, in at most half of the time. An fsync is several requests
+// in a row, each of which would otherwise wait for the stream. Fetched records do wait, and so share their fsyncs: those of a return
+// would take the whole half. The caller holds streamMutex.
 func (s *Store) acquireDirectSlot() {
 	startedAt := s.runtime.Now()
 	s.directSlots.Acquire()
-	s.writesFinished.Wait(0)
-	if now := s.runtime.Now(); now.Sub(startedAt) >= minSeekingWait && s.pendingWriteBytes.Load() > 0 {
-		s.writesFinished.Wait(min(now.Sub(s.streamResumedAt), maxWritePause))
+	s.uploadsFinished.Wait(0)
+	if now := s.runtime.Now(); now.Sub(startedAt) >= minSeekingWait && s.pendingUploadCount.Load() > 0 {
+		s.uploadsFinished.Wait(min(now.Sub(s.streamResumedAt), maxWritePause))
 		s.streamResumedAt = s.runtime.Now()
 	}
 }
