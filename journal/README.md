@@ -56,6 +56,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Voting rules per cell](decisions/voting-rules.md)
 - [Evictions that no ledger remembers](decisions/forgotten-evictions.md)
 - [Range checkpoints](decisions/range-checkpoints.md)
+- [Checkpoints replace the history](decisions/checkpoints-replace-history.md)
 - [Clean stops](decisions/clean-stops.md)
 - [Rejected: membership as one ordered log](decisions/ordered-membership-log.md)
 - [The exact rules of leases, evictions and confirmations, and why they suffice](decisions/eviction-argument.md)

@@ -52,3 +52,8 @@ The second option would be sound if reports and checkpoints covered leaves and a
 **Empty disks after two evictions, and five replaced members.** The 2 survivors, or the 2 successors, send what 2 liars do. Only signatures of the lost members would differ, at about 2,200 calls per eviction.
 
 **Full members.** A full member that knew the keys of the records that it lacks could complete a cell. It would need that set on disk and in its summaries, and a rule for dropping the keys of refused uploads and of accepted losses. That was not built.
+
+## Independent check
+
+A model that did not write the argument **confirmed** it for crashes, which is now a limit of the fault model. It is the cause in [50 of 55 seeds](../decisions/checkpoints-replace-history.md#why-seeds-still-need-the-authority).
+Signing that a member was silent before the crash would not help: a snapshot from that time has the same signature. The other pairs stay open.

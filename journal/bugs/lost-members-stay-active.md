@@ -10,3 +10,18 @@
 - **Rejected.** Leases and evictions by a share of the whole network would be exact, but need a message to every member in each lease duration, and a new form of eviction.
   The [missed removals](revocation-and-joins-block-evictions.md) do not help in the test, where the lost members really could hold leases. They could replace the witnesses for at most 6 lost members, which was 1 of those 20 histories.
 - **Test.** `TestLossOfUnderAThirdNeedsNoRevocation` is expected to fail, and shows the first cause. `TestRandomJoinsAndLossesNeedNoRevocation` leaves both out.
+- **Independent check: confirmed.** A model that did not write the argument found no evidence that separates that test from the partition. It is listed as a limit.
+
+## Without its grantors
+
+- **How it showed.** In 17 of 2,000 aged seeds a lost member stayed active for good, after its grantors had left or had their disks replaced. Since [the fix for retirements](retirement-forgets-replaced-members.md), nobody else was a witness.
+- **Fix.** Up to 200 members, no witness is needed if a survey finds at most 2 silent or revoked members, the subject included. Those are a stale side, which newcomers could already leave behind. With 3, they could support a joiner with a panel of 8.
+- **Still open** for 3 such members, which includes 2 old revocations, and above 200 members.
+- **Tests.** `TestLostMemberIsEvictedWithoutItsGrantors`, `TestEvictionWithoutWitnessesLeavesOnlyAStaleSide`, `TestThirdSilentMemberNeedsWitnesses`.
+
+## Under heavy churn
+
+- **How it showed.** In `test/faults/turnover.toml`, 11 of 45 evictions took 42 to 181 s in place of about 25, with 11 or 12 votes and 8 to 10 witnesses. One group lost 4 members before the first was resolved, and kept an alarm. The checker also reported P7, because it takes a destroyed member for gone after 60 s.
+- **Cause.** Each eviction that the subject had missed cost one witness, wherever in the network it was.
+- **Fix.** A grantor counts only those that rank on the subject's panel. After a restart it has only their number, and counts all.
+- **Test.** `TestOnlyMissedEvictionsOnThePanelCount`.

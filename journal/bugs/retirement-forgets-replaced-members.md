@@ -7,3 +7,5 @@
 - **Fix.** Once a marker exists, such a signer is no witness by itself. That alone keeps newcomers from evicting a lost member in an aged network.
   So signers that had the heartbeat also report how many evictions the subject has missed. With 3 such counts, each missed eviction displaces at most one of the other signers, and the rest are witnesses.
 - **Test.** `TestRetirementDuringPartitionDoesNotSplitTheNetwork`, `TestNewcomersEvictALostMemberInAnAgedNetwork`.
+- **A signer could lack the snapshot.** An emptied node gets a lease before its statements and tombstones, and nothing made it wait for them. It is now a witness by its rank only once most of its panel has had the same of both: `TestSignerWithoutTheSnapshotIsNoWitness`, `TestSignerWithoutTheTombstonesIsNoWitness`.
+- **Hidden grants.** They omit the newcomers among the counted witnesses. That is sound only because 3 counts imply no missed revocation: `TestCountedWitnessesLeaveNoHiddenGrant`, `TestOnlyASignerWithoutAMissedRevocationCountsEvictions`.

@@ -134,3 +134,27 @@ The mutation "a copy keeps the slot of its ring" survived, because its writes re
 
 **Still weaker, by a further review against a6acd1e.** `check_messages.go` in the simulator skips an OK reply to a challenge whose request or list does not decode, which used to fail the run. It credits no prover, so the check of P4 is intact.
 The simulated operator also accepts the loss of an alarmed range, which needs no destroyed member and so can hide a false alarm.
+
+## With the deletion of the history
+
+These are by the model that made [the change](checkpoints-replace-history.md), and are no independent review.
+
+| Change | Reason |
+| --- | --- |
+| The simulated operator has the condition of a6acd1e again, on real members alone. Accepting old departures is an exemption of its own. | 100 remembered evictions had excused every alarm in an aged network. The stricter check found two bugs. |
+| A backup keeps no limit of a full filesystem. | The fault freed only the original, so a restored member stayed full for good. |
+| The unit tests of histories, copies and the hint became `TestCoverableEvictions` and `TestOnlyACheckpointAccountsForAnEviction`. `TestNearbyEvictions` and `TestMarkerNeedsAComparisonAfterTheSnapshot` expect less coverage. | Each case that expected no exemption still does. |
+| `TestCatchUpPostponesThePull` became `TestPulledEvictionNeedsAnotherComparison`. | The rule is replaced. |
+| The upgrade in `TestOutageAfterAnOldDepartureRaisesNoAlarm` writes a table of edc7aa7. | It only removed the checkpoints, which no longer is an upgrade. |
+| `TestLostTableDiscardsCheckpoints` blocks the node's comparisons. | It saved new checkpoints within 10 ms. |
+| "Evicted newcomer is no former holder" is detected by a unit test, and "ledger ignores the generation" by the alarm. | Their scripts pass without either rule, because a restarted group now needs a checkpoint. |
+
+The five mutations that only unit tests detected:
+
+| Rule | Finding |
+| --- | --- |
+| The history hint | Superseded, and deleted. |
+| Concurrent steps back | Needed above 17 members. In the script, the reservation of an exit masked it. A mutation of both now fails that script. |
+| The addresses of revoked members | Needed. Newcomers in the script had bootstrap peers on the revoked side, so it failed on only 1 of 12 seeds. Without those it fails on 4 of 4. |
+| Canceled polls | Needed. Its former test fails again without it, by the order of its messages, and the direct one stays. |
+| The backlog of a saved write | Not settled. The overload scripts pass without it on 2 seeds, so only a benchmark can show that it is needed. |

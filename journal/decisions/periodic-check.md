@@ -30,6 +30,9 @@ After a pause a node checks every cell. It first waits for a second, or each wri
 A dishonest member can break the cycle: it has the record, and does not ask its follower. If the hint was lost too, that follower lacks its copy until its cell next changes.
 The write was acknowledged by 5 others. Each node has [since asked 2 members](../bugs/k76-outsiders-and-limits.md).
 
+A sampled comparison used to end the check of its cell if a majority agreed. In 1 of 10,000 seeds, the member that lacked a record had compared before its write and all others after it, so it kept 6 copies.
+A member that stays in the group now skips the check only if its keys are those of an earlier agreement. Requiring that of entrants too raised an eviction's summary requests from 461 to 1,072. Skipping unless an agreement had changed missed that seed.
+
 ## Result
 
 Idle traffic fell from 10.9 kB/s per node among 300 to 1.6 kB/s among 1,000, one run each. [many-neighbors.md](many-neighbors.md) has the CPU time, which was measured only together with other changes.

@@ -87,6 +87,8 @@ A history is in effect a checkpoint whose key list is "this store at that genera
 
 `voting` and `cellreport` had 1,848 lines before this work and 1,870 after it, of which 70 are the sealed ledger and about 27 retirement. `cleanstop` adds 224.
 
+[A third attempt](checkpoints-replace-history.md) deleted the history and the copy.
+
 ## Why seeds still need the authority
 
 Seeds 1 to 1,000 with the same faults. A seed's class counts the whole network, not one group.

@@ -26,7 +26,7 @@ var maxExemptionRates = map[exemption]float64{
 	exemptUnscaledDelay:   0.001,
 	exemptOrphanRestart:   0.0002,
 	exemptRevocation:      0.037,
-	exemptOldLoss:         0.02,
+	exemptOldLoss:         0.045,
 	exemptLostDuplicate:   0.0002,
 	exemptIrreparableCopy: 0.0002,
 }

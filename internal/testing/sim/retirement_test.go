@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -217,4 +218,24 @@ func TestLostMemberIsEvictedWithoutItsGrantors(t *testing.T) {
 			f.require(f.counts[string(exemptRevocation)] == 0, "the network needed the authority")
 		})
 	}
+}
+
+func TestKnownBugThreeLostMembersOutlastTheirGrantors(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "lost-members-stay-active", guardMemberCount, func(f *guardFixture) error {
+		f.ageNetwork(4 * waveCount)
+		lost, grantors := f.members[:3], f.members[3:]
+		for _, m := range lost {
+			f.destroyMember(m)
+		}
+		f.removeMemberTables(grantors[:4])
+		f.restartAndSettle(grantors[:4]...)
+		f.removeMemberTables(grantors[4:7])
+		f.restartAndSettle(grantors[4:7]...)
+		f.sleep(6 * f.networkFile.DepartureTimeout())
+		if count := grantors[0].run.node.GetStatus().ActiveMemberCount; count > len(grantors) {
+			return fmt.Errorf("%d members are active, expected %d", count, len(grantors))
+		}
+		return nil
+	})
 }
