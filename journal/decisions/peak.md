@@ -114,3 +114,7 @@ Every acknowledged record was read back. The start took 60 to 80 s.
 - **The overload was not refused.** An entry node held 47 uploads on average, and its link's initial window allows 460. So they queued for seconds in the processors and tunnels, members looked stalled, and the fallback to direct writes took 11% for handshakes.
   [flow-control.md](flow-control.md#a-queue-that-all-nodes-share) has the fix.
 - A wrong guess: `SCHED_BATCH`, set in the middle of the second row, changed nothing (33.2 and 33.8 cores).
+
+### 120 cores
+
+**The remaining question:** those VMs cannot answer whether the peak survives the loss of a machine, because they do not carry it. By the rows above, 15,000 a second need 65 cores in the nodes and 45 in the tunnels, and the slowest VM 1.6 times its share.
