@@ -8,11 +8,14 @@ import (
 )
 
 const (
+	// endToEndTargetDelay needs no round trips, which the service time includes. Below it, a node on a slow machine would refuse uploads
+	// although most of its load is that of other nodes.
+	endToEndTargetDelay = 500 * time.Millisecond
 	// minEndToEndCount small requests may always be in flight. Each entry node of an overloaded network adds that many to its queues.
 	minEndToEndCount = 4
 	// standingDuration outlasts the effect of single slow requests on the smoothed latency.
 	standingDuration = 500 * time.Millisecond
-	// A request that finds a standing queue is refused at once unless it is expected to end within maxEndToEndDelay.
+	// A request is accepted or refused on arrival. After settlingDuration with waiters, it must be expected to end within maxEndToEndDelay.
 	maxEndToEndDelay = 3 * time.Second
 )
 
@@ -22,7 +25,7 @@ const (
 // before the common delay exceeds every timeout. It admits all requests until their latency shows a standing queue.
 func NewEndToEndLink(runtime sched.Runtime, network Network) *Link {
 	link := NewLink(runtime, network, minEndToEndCount*minChargedBytes)
-	link.isEndToEnd, link.window.targetDelay = true, minTargetDelay // The service time includes the round trips.
+	link.isEndToEnd, link.window.targetDelay = true, endToEndTargetDelay
 	return link
 }
 

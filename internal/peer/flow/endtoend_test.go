@@ -17,7 +17,7 @@ type sharedQueueResult struct {
 // loadSharedQueue offers loadFactor times the capacity of one queue through 100 end-to-end links, at 15 requests per link and second.
 // Every slowInterval-th request, unless that is zero, also waits 4 s for its own group.
 func loadSharedQueue(t *testing.T, loadFactor float64, slowInterval int) (result sharedQueueResult, capacityCount int) {
-	const linkCount, serviceTime, duration = 100, time.Second / 1500, 24 * time.Second
+	const linkCount, serviceTime, duration = 100, time.Second / 1500, 40 * time.Second
 	scheduler := simsched.New(1)
 	t.Cleanup(scheduler.Close)
 	scheduler.Run(time.Hour, func(runtime sched.Runtime) {

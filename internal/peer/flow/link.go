@@ -154,9 +154,14 @@ func (l *Link) hasRoom(now sched.Instant, ticket *Ticket) bool {
 func (l *Link) acceptWaiter(now sched.Instant, ticket *Ticket) bool {
 	linkDelay, groupDelay := l.window.estimateDelay(now), ticket.estimateGroupDelay(now)
 	timeout := ticket.deadline.Sub(now) + now.Sub(ticket.arrivedAt)/graceDivisor
-	switch isSettled := ticket.arrivedAt.Sub(l.window.waitingSince) >= settlingDuration || l.isEndToEnd; {
-	case l.isEndToEnd && ticket.decided == nil:
-		linkDelay, timeout = l.window.getDrainTime(l.window.inFlightBytes+l.window.waitingBytes), min(timeout, maxEndToEndDelay)
+	switch isSettled := ticket.arrivedAt.Sub(l.window.waitingSince) >= settlingDuration; {
+	case l.isEndToEnd && ticket.decided != nil:
+		linkDelay = l.window.latency
+	case l.isEndToEnd:
+		linkDelay, timeout = l.window.getDrainTime(l.window.inFlightBytes+l.window.waitingBytes), timeout*2/3
+		if isSettled {
+			timeout = min(timeout, maxEndToEndDelay)
+		}
 	case isSettled && ticket.decided == nil && len(l.waiters) > 0:
 		timeout = timeout * 2 / 3
 	case isSettled && ticket.decided != nil && groupDelay != sched.Forever:
