@@ -106,14 +106,16 @@ Any congestion, here 0.1 ms, disabled the first parts. That rule exists because 
 ## A queue that all nodes share
 
 On [1,000 overloaded nodes](peak.md#64-cores) no link filled its initial window, and a forwarder's report of a slow handler released the entry node's ticket. Both rules are right for one slow group, and tests require them.
-So small forwarded writes pass one more `flow.Link`, in which a request stays until it has its receipts. It admits everything until the smoothed latency has exceeded 0.2 s plus 3 times the least latency for half a second.
-It then holds that delay with at least 4 requests in flight, and refuses at once what would take over 3 s.
+So small forwarded writes pass one more `flow.Link`, in which a request stays until it has its receipts. It admits everything until a request has taken 0.5 s plus 3 times the least latency.
+It then holds that delay with at least 4 requests in flight. A request is accepted or refused on arrival: it may take 12 s during a burst, and 3 s once requests have waited for 6 s.
 
-`TestEndToEndLinksBoundASharedQueue` offers twice the capacity through 100 links: 0.99 of the capacity succeeds, the queue stays under 0.42 s, and every refusal is immediate. The simulator's case with one processor has 0.99 too.
+`TestEndToEndLinksBoundASharedQueue` offers twice the capacity through 100 links: 0.99 of the capacity succeeds, the queue stays under 0.7 s, and every refusal is immediate. The simulator's case with one processor has 0.97 and no failure in 8 seeds.
 
 - **Samples of overtaken requests** made 5% of slow groups look like a standing queue, with 2 refusals in 16,200 at nine tenths of the capacity. They are left out.
 - **Hedges doubled the load at its onset**, because their delay follows the latency too slowly. The simulator's case took 20 s to settle, with as little as 6% of the capacity meanwhile, and failed once at 0.90.
-  Now one late request at a time is hedged, and any that has been overtaken. With that and half a second in place of one, it settles in 6 s, and the worst interval has 42%.
+  Now one late request at a time is hedged, and any that has been overtaken. With that and a quicker detection, it settled in 6 s, and the worst interval had 42%.
+- **A target of 0.2 s, and 3 s also in a burst,** refused 0.45% of a load that 1,000 nodes carried. A node on a slow machine shrank its window to 4, although most of its load was other nodes' copies.
+- **Waiting for the smoothed latency** to exceed the new target for half a second let the queue outgrow the timeouts: 2 of 3 seeds had 503s at the onset. One sample now suffices. That is the only change since the runs on separate machines.
 - **A deadline of 6 s** in place of the test on arrival refused 6% of the excess after a wait, on 100 processes.
 - **The target delay of a link** grows with the round trip, which the overload inflates. This one is fixed.
 - Not built: congestion of pings as the signal. It needs 16 samples, and a node has about one a second.

@@ -32,7 +32,7 @@ The remaining lever is to share messages and syncs between uploads, at the price
 ## Commands
 
 8 machines with 8 cores run the nodes, and 4 more the generators. Each machine is one failure domain, because both are assigned in turn.
-These commands were rehearsed with 24 nodes on 8 loopback addresses, 2 generators, and a pause and kill of one host: both runs were valid, and read every record back. **They have not run on separate machines**, and the rehearsal had no `--env`, churn or cold case.
+These commands were rehearsed with 24 nodes on 8 loopback addresses, 2 generators, and a pause and kill of one host: both runs were valid, and read every record back. [peak.md](peak.md#120-cores) has the runs on separate machines, which needed more of them.
 
 ```sh
 fenwick devnet create --dir net --hosts h1,h2,h3,h4,h5,h6,h7,h8 --nodes 1000 --spares 32 --domains 8 --hour 10m --env GOMAXPROCS=1
@@ -63,4 +63,4 @@ fenwick devnet start --dir net --wait
 | 429s within and after 1 s; other failures | `upload_refusal_count`, `upload_late_refusal_count`; `upload_failure_count` |
 | Is every acknowledged record there? | `read_back_fraction` 1, and no violation other than latency |
 
-The benchmark does not tell which failed uploads had 5 members up. Run once with only the loss of h8, where the domains should leave every group a quorum, and expect no failure.
+`--upload-log` lists each upload with the members that its error names, which tells whether its group had 5 members up. Run once with only the loss of h8, where the domains should leave every group a quorum, and expect no failure.

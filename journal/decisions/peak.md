@@ -118,3 +118,30 @@ Every acknowledged record was read back. The start took 60 to 80 s.
 ### 120 cores
 
 **The remaining question:** those VMs cannot answer whether the peak survives the loss of a machine, because they do not carry it. By the rows above, 15,000 a second need 65 cores in the nodes and 45 in the tunnels, and the slowest VM 1.6 times its share.
+
+24 VMs with 8 cores, and 4 with 4 for the generators. The nodes had `GOMAXPROCS=1`, and started on 5 cores of each VM, which gives them the devnet's timer slack of 4 ms. They then got all 8.
+Each VM is a failure domain. 400,000 records were preloaded for the warm runs. About 720 random nodes outside the last VM were the entry nodes, with 2,000 reads a second, and a script applied the faults of `churn` to 250 others.
+The power loss is silent: a partition, and then the loss of all unsynced writes. The VM stayed down during the read-back.
+
+Each row is one run. Latencies are those of the successes, in steps of 12%, from `--upload-log`; read p99 is the worst generator's. **Every acknowledged record was read back in each, and each is void by read p99.** Placement and prune logs were not checked.
+
+| Run | Offered; acknowledged per second | Cores: nodes; tunnels and kernel threads; withheld | Upload p50; p99; slowest, ms | 503 | 429 within 1 s; later | Read p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| No faults, on 5 cores, 30 s (a) | 15,000; 14,850 | 66; 46; 38 | 89; 891; 13,200 | 0 | 4,377; 199 | 1,002 |
+| Power loss at 20 s of 160 (a) | 15,000; 14,930 | 66; 48; 28 | 56; 1,122; 9,400 | 0 | 10,529; 407 | 428 |
+| `churn`, 120 s | 15,000; 14,940 | 67; 51; 24 | 45; 447; 9,200 | 7,729 | 0 | 261 |
+| Overload, 60 s | 30,000; 25,000 | 97; 52; 22 | 501; 11,220; 28,300 | 6 | 252,355; 45,412 | 4,568 |
+| Cold, 45 s | 15,000; 15,000 | 91; 49; 20 | 158; 1,122; 5,400 | 0 | 55; 0 | 889 |
+| Cold overload, 45 s | 30,000; 22,000 | 105; 47; 20 | 1,413; 11,220; 24,000 | 0 | 335,089; 1,930 | 2,388 |
+| `churn` and a power loss at 33 s (b) | Up to 15,000 | 72 at that rate | 56; 1,259; 11,100 | 17,483 | 89; 5 | 538 |
+
+(a) The end-to-end window had its [first settings](flow-control.md#a-queue-that-all-nodes-share). (b) A mistake in the setup: two generators' preloads ran into the faults, so the full rate lasted only from 90 to 128 s.
+
+- **The power loss hardly showed.** In its 5 s no upload was refused, p99 was 501 ms, and the slowest took 2.8 s. The eviction of its 41 nodes cost more: 125 s after the loss the nodes used 92 cores, 5% of the uploads got 429, and the slowest took 9.4 s.
+- **The 503s of `churn`**: 7,649 named 3 members that the script had stopped. I read 48 of the other 80. Each named 2 such members, and one that had resumed at most 4 s before and was still catching up.
+  In the last run 794 did not name 3. Of 48, 42 named a newcomer on the lost VM, which my script did not count, and 6 a member that had just resumed.
+- **Overload is steady**: 21,600 to 27,000 a second in every 5 s, and 18,800 to 23,900 when cold. That is above every rate measured without refusals, but the best rate was not searched for, and 30,000 is only 1.2 and 1.4 times those.
+  The late 429s that I read were the window's. I did not find where they had waited.
+- **The hosts withheld up to half of a VM**, and the refusals that I read in the first run came from one such VM. The read latency is not separated from that, or from the tunnels.
+- An upload costs 4.4 ms with the reads, faults and idle cost. The collapse of the first series is gone, but 64 cores would leave no margin even without tunnels.
+- Left in overload: the inflated round trip makes parts small and dials parallel connections, at 3% of the CPU time and 12% more calls. A resumed node's first write looks like a slow disk, so it can refuse writes for a second.

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -13,8 +12,6 @@ const (
 	endToEndTargetDelay = 500 * time.Millisecond
 	// minEndToEndCount small requests may always be in flight. Each entry node of an overloaded network adds that many to its queues.
 	minEndToEndCount = 4
-	// standingDuration outlasts the effect of single slow requests on the smoothed latency.
-	standingDuration = 500 * time.Millisecond
 	// A request is accepted or refused on arrival. After settlingDuration with waiters, it must be expected to end within maxEndToEndDelay.
 	maxEndToEndDelay = 3 * time.Second
 )
@@ -36,18 +33,14 @@ func (l *Link) AdmitRequest(byteCount int, deadline sched.Instant) (*Ticket, err
 
 // addEndToEndSample takes the least latency for the service time, because an overloaded processor also delays the handlers that peers report as slow.
 func (l *Link) addEndToEndSample(now sched.Instant, sent departure) {
-	w := &l.window
-	if w.addSample(now, sent, w.updateBaseLatency(now.Sub(sent.sentAt))); w.latency > w.getAllowedDelay() {
-		l.queuedSince = cmp.Or(l.queuedSince, now)
-	} else {
-		l.queuedSince = 0
-	}
+	w, latency := &l.window, now.Sub(sent.sentAt)
+	w.addSample(now, sent, w.updateBaseLatency(latency))
+	l.isLate = latency > w.getAllowedDelay() // The smoothed latency would lag by seconds, in which the queue outgrows the timeouts.
 }
 
 // hasStandingQueue stays true while requests wait, because the window itself then keeps the latency low.
 func (l *Link) hasStandingQueue(now sched.Instant) bool {
-	w := &l.window
-	return w.hadWaiters(now) || l.queuedSince != 0 && w.latency > 0 && w.progressAt.Sub(l.queuedSince) >= standingDuration
+	return l.window.hadWaiters(now) || l.isLate && l.window.latency > 0
 }
 
 // TryHedge reports whether a late request of an end-to-end link may also go to a second peer. While a shared queue grows, all requests are late.

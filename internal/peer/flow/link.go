@@ -65,8 +65,8 @@ type Link struct {
 	// About 5 of 6 messages take less than tailLatency.
 	tailLatency time.Duration
 	probedAt    sched.Instant
-	// queuedSince is 0 unless the smoothed latency of an end-to-end link exceeds its allowed delay.
-	queuedSince sched.Instant
+	// isLate reports that the latest sample of an end-to-end link has exceeded its allowed delay.
+	isLate bool
 	// hedged is nil, or the latest open request for which TryHedge has made an exception.
 	hedged *Ticket
 	// activeCount counts the tickets with bytes in flight. isBacklogged lasts until there is none.
