@@ -130,7 +130,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Finding lost hints without asking every neighbour](decisions/periodic-check.md)
 - [1,000 nodes with 370 neighbours each](decisions/many-neighbors.md)
 - [Where an upload's CPU time goes among many nodes](decisions/upload-cost.md)
-- [Requests without a connection](decisions/cold-connections.md), and [the next run of `peak`](decisions/peak-preparation.md)
+- [Requests without a connection](decisions/cold-connections.md), and [the commands for `peak`](decisions/peak-preparation.md)
 - [The capacity model, and the 30-minute promise on hard disks](decisions/capacity.md)
 - [Rings and deferred repair in the capacity model](decisions/model-rings.md)
 - [Making the capacity model follow the daemon](decisions/model-fidelity.md)
