@@ -13,5 +13,7 @@ The checker concluded that the node had stored the record again and then lost it
 | Allow more clock skew | Rejected: it loosens every check of P4, and no bound is right. |
 | Bound the removal by the decision and by the time of the outcome's entry, which is written after the removal | **Chosen.** |
 
+That applies only to an inventory. A receipt or proof after the decision is still a violation if the copy is then gone (`TestVoteAfterADecisionNeedsALaterDeletion`).
+
 The interval had started at the challenge, and now starts at the decision, which is stricter. With it the recorded history of that run has no violation.
 `TestJudge` has an inventory on each side of the outcome's time.

@@ -49,7 +49,7 @@ func (j *judge) checkDisks() {
 			if !held.End.Before(disk.End) || reported[found] || j.mayHaveLost(disk.Node, held.key, since) {
 				continue
 			}
-			if j.report.countCheck(held.promise, !stored[held.key] && !j.isDeletionLogged(found.replica, since)) {
+			if j.report.countCheck(held.promise, !stored[held.key] && !j.isDeletionLogged(found.replica, held.promise, since)) {
 				reported[found] = true
 				j.report.addViolation(held.promise, "%s gave %s for %s at %s; at %s the record is neither on its disk nor deleted in its log",
 					j.getName(disk.Node), evidenceNames[held.promise], held.key.Hex(), held.Interval, formatTime(disk.End))
@@ -60,11 +60,14 @@ func (j *judge) checkDisks() {
 	j.report.addNote("disk inventories: %d", diskCount)
 }
 
-// isDeletionLogged reports whether the log accounts for a deletion during window. An intent alone does so only if a
-// disk fault, such as a power loss, can have cost the outcome.
-func (j *judge) isDeletionLogged(deleted replica, window Interval) bool {
+// isDeletionLogged reports whether the log accounts for a deletion during window, which starts with the evidence of a holding.
+// An intent alone does so only if a disk fault, such as a power loss, can have cost the outcome.
+func (j *judge) isDeletionLogged(deleted replica, evidence promise, window Interval) bool {
 	window = window.widen(j.clockSkew, j.clockSkew)
-	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool { return audit.getRemovalInterval().overlaps(window) }) ||
+	return slices.ContainsFunc(j.deletions[deleted], func(audit *Audit) bool {
+		// Only an inventory entry may follow the decision. A later receipt or proof is for a copy that must stay.
+		return audit.getRemovalInterval().overlaps(window) && (evidence == promiseLoggedDeletion || !audit.DecidedAt.Before(window.Start))
+	}) ||
 		slices.ContainsFunc(j.interruptions[deleted], func(commit Interval) bool {
 			return commit.overlaps(window) && (j.header.External || j.hasFault(deleted.node, Interval{commit.Start, window.End}, EffectDegraded, EffectDiskFailed, EffectFull))
 		})

@@ -122,7 +122,7 @@ func (j *judge) mayAllCopiesBeLostOrDown(read Operation) bool {
 func (j *judge) isKnownHolder(node, key Hash, window Interval) bool {
 	return slices.ContainsFunc(j.holdings[node], func(held holding) bool {
 		since := Interval{held.Start, window.End}
-		return held.key == key && held.End.Before(window.Start) && !j.mayHaveLost(node, key, since) && !j.isDeletionLogged(replica{node, key}, since)
+		return held.key == key && held.End.Before(window.Start) && !j.mayHaveLost(node, key, since) && !j.isDeletionLogged(replica{node, key}, held.promise, since)
 	})
 }
 

@@ -273,6 +273,26 @@ func TestJudge(t *testing.T) {
 	}
 }
 
+// A pruner may list a key until it has removed it, but may not vote for it.
+func TestVoteAfterADecisionNeedsALaterDeletion(t *testing.T) {
+	for _, vote := range []promise{promiseDurableWrite, promiseProvedDeletion} {
+		run := newTestRun()
+		run.getAudit().OutcomeLoggedAt = getTestTime(41.3)
+		pruner, interval := run.getAudit().Pruner, getTestInterval(41.1, 41.2)
+		if vote == promiseDurableWrite {
+			run.Operations = append(run.Operations, Operation{Interval: interval, Method: "PUT", Gateway: run.nodes[9], Key: run.key, Status: 201, Replicas: run.nodes[3:8]})
+		} else {
+			other := *run.getAudit()
+			other.Pruner, other.Nonce, other.Deleted, other.Proofs = run.nodes[8], Hash{1}, bitmap{0}, map[Hash]bitmap{pruner: {1}}
+			other.Group, other.ChallengedAt, other.DecidedAt = run.nodes[1:8], interval.Start, interval.End
+			run.logs = append(run.logs, PruneLog{Audits: []Audit{other}})
+		}
+		if report := Judge(run.History, run.logs, 0); !strings.Contains(strings.Join(report.Verdicts[vote].Examples, ""), "neither on its disk nor deleted") {
+			t.Errorf("%s of a removed record is no violation:\n%s", evidenceNames[vote], report)
+		}
+	}
+}
+
 func TestUnjudgedRunDoesNotPass(t *testing.T) {
 	uncollected := newTestRun()
 	uncollected.Inventories = nil
