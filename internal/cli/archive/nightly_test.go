@@ -60,11 +60,15 @@ func (f *fixture) countRequests(t *testing.T, refusedPaths ...string) func(route
 
 func TestSmallFilesShareRequestsUnlessTheGatewayLacksBatches(t *testing.T) {
 	const fileCount = 600
-	for _, refusedPaths := range [][]string{nil, {"/v1/batch", "/v1/confirm"}} {
-		f := newFixture(t)
+	batchPaths := []string{"/v1/batch", "/v1/confirm"}
+	for _, testCase := range []struct {
+		parallelism  int
+		refusedPaths []string
+	}{{DefaultParallelism, nil}, {DefaultParallelism, batchPaths}, {MaxParallelism, nil}, {MaxParallelism, batchPaths}} {
+		f, refusedPaths := newFixture(t), testCase.refusedPaths
 		writeFile("manifest", writeNumberedFiles(fileCount))
 		getCount := f.countRequests(t, refusedPaths...)
-		must(0, Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: UploadOptions{Parallelism: MaxParallelism}}))
+		must(0, Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: UploadOptions{Parallelism: testCase.parallelism}}))
 		must(0, Export(t.Context(), f.gateway, Console{Stdout: &bytes.Buffer{}, Stderr: &f.stderr}, f.stdout.String(), "exported"))
 		must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
 		for index := range fileCount {
@@ -73,7 +77,7 @@ func TestSmallFilesShareRequestsUnlessTheGatewayLacksBatches(t *testing.T) {
 			expectFile(t, "output/input/"+name, "input/"+name)
 		}
 		if singleCount := getCount("PUT records") + getCount("GET records"); (singleCount < 5) != (refusedPaths == nil) {
-			t.Errorf("with %q refused, %d requests had a single record", refusedPaths, singleCount)
+			t.Errorf("with %+v, %d requests had a single record", testCase, singleCount)
 		}
 	}
 }

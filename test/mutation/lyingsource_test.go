@@ -1,5 +1,0 @@
-package mutation
-
-func init() {
-	registerMutations("lying source", []mutation{})
-}
