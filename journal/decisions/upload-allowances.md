@@ -80,6 +80,7 @@ To test wrong verdicts, 300 random seeds ran with a third of the members as perm
 No check of a saved record failed.
 
 With the worst method above, that is about 6 allowances. **What remains:** a cell that needs the node's report, because fewer than 3 other complete members answer within 0.5 s or the nearby members are asked, fetches all that it lists there.
+The node can cause that alone, by a leave: its neighbours then stored 12 of 12 allowances, as they did after 4 crashes in the group (`TestKnownBugRepairSpreadsAModifiedNodesRecords`).
 No rule can refuse that and repair every last copy. `TestLastCopyOnASoleSourceIsRepaired` requires it. Each restart of a neighbour costs 1/256 of an allowance more.
 
 ## Steps of metering at dea3615

@@ -76,6 +76,33 @@ func TestKnownBugRestartWithOneMemberMissing(t *testing.T) {
 	})
 }
 
+// A reboot removes the boot markers, so no member confirms another's clean stop.
+func TestKnownBugRebootWithOneMemberMissing(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "K74", guardMemberCount, func(f *guardFixture) error {
+		f.stopCleanly(f.nearest...)
+		clearMemory(f.nearest...)
+		f.destroyMember(f.nearest[0])
+		f.restartAfter(0, f.nearest[1:]...)
+		return f.describeUndecidedRead(f.nearest[0])
+	})
+}
+
+// The stores and the member tables are intact, but only a checkpoint accounts for an eviction.
+func TestKnownBugLostCheckpointsAfterAnOldEviction(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "lost-checkpoints", 20, func(f *guardFixture) error {
+		destroyed := f.evictAndCheckpoint()
+		f.writeRandomRecords(60, 100) // An empty store counts as a loss.
+		for _, m := range f.nearest {
+			f.stopNode(m, false)
+			m.removeCheckpoints()
+		}
+		f.restartAndSettle(f.nearest...)
+		return f.describeUndecidedRead(destroyed)
+	})
+}
+
 // No disk has lost anything but the destroyed one, and no process has restarted.
 func TestKnownBugReturnersBesideADestroyedMember(t *testing.T) {
 	t.Parallel()

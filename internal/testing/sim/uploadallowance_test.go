@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -168,6 +169,30 @@ func TestRepairDoesNotSpreadAModifiedNodesRecords(t *testing.T) {
 	} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			f.requireNoSpread(script(f, f.joinWithAllowance(placement.Position(f.saved.Key))))
+		})
+	}
+}
+
+// A comparison that needs the report of a sole source fetches every record that it lists. The modified node can cause one by a leave.
+func TestKnownBugRepairSpreadsAModifiedNodesRecords(t *testing.T) {
+	t.Parallel()
+	for name, trigger := range map[string]func(*guardFixture, *member){
+		"leave":      func(f *guardFixture, modified *member) { f.askToLeave([]*member{modified}) },
+		"4 restarts": func(f *guardFixture, _ *member) { f.restartAndSettle(f.getGroup()[1:writeQuorum]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKnownBug(t, "repair spreads uncharged records", guardMemberCount, func(f *guardFixture) error {
+				modified := f.joinWithAllowance(placement.Position(f.saved.Key))
+				records := f.storeAndHint(modified, 12*allowedRecordCount)
+				f.requireNoSpread(records)
+				trigger(f, modified)
+				f.sleep(4 * f.networkFile.DepartureTimeout())
+				spread := slices.DeleteFunc(records, func(item *trackedRecord) bool { return len(f.listHolders(item.Key)) <= 1 })
+				if len(spread) > 10*allowedRecordCount {
+					return fmt.Errorf("the neighbors have stored %d records, with an allowance of %d", len(spread), allowedRecordCount)
+				}
+				return nil
+			})
 		})
 	}
 }
