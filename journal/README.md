@@ -81,6 +81,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Sorts during a return](decisions/sorts-during-returns.md)
 - [The kernel's readahead](decisions/readahead.md)
 - [Long direct reads, shared among challenges](decisions/direct-reads.md)
+- [Where the time of a return goes](decisions/return-timeline.md)
 - [Audits that start, travel and commit together](decisions/grouped-audits.md)
 - [Who reads what in a join](decisions/join-reads.md)
 - [Compaction during a join, without holes](decisions/join-without-holes.md)
@@ -368,6 +369,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A restarted successor did not vote in the keys that it already had](bugs/merged-cells.md)
 - [A NAT test left a moved router's old address reachable](bugs/nat-test-old-address-reachable.md)
 - [Newcomers evicted lease holders behind a partition](bugs/newcomers-evict-lease-holders.md)
+- [An idle store kept an obsolete tombstone log](bugs/obsolete-stamps-stay-unreclaimed.md)
 - [One member kept an old address confirmed](bugs/old-address-confirmed-by-one-member.md)
 - [Old evictions raised a false loss alarm after replacements and joins](bugs/old-evictions-raise-a-false-alarm.md)
 - [An older `store/` beside a newer `membership/` dismissed an evicted holder](bugs/older-store-beside-a-newer-ledger.md)

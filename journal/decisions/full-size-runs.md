@@ -92,3 +92,24 @@ Joins read 8.7 to 8.9 bytes per byte freed in the background, against [7.67 unde
 ## The series with direct reads
 
 **Question.** Do 80 machines reach 900 MB/s, and 610 with a paused and a slow neighbour, now that every proof comes from the device? One machine cannot answer it: the cells of 8 GB on 32 rings need 640 GB, and with smaller ones seeks decide the time.
+
+**Answer: no. They reach 648 to 835, and 536 to 571.** The limits are those above, and the executable was in memory. One preload served all runs, so the stores and their unsorted records grew.
+61 of its 80 parts first ended with 429 from slow VMs, for which a preload now waits. The rows are in order. "Traced" returners logged each operation, and "trial" has the [two changes that I dropped](return-timeline.md#changes).
+
+| Returner | Build | Missed, MB | First proof, s | Total, s | Over the roofline | MB/s | Read p99; up to 64 KiB; before the return, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 11 | Traced | 66 | 1.6 | 9.7 | 1.50 | 835 | **1,058; 511**; 836 |
+| 30, `--impaired` | Traced | 66 | 2.0 | 14.1 | 1.15 | 571 | 818; 421; 569 |
+| 52 | Trial | 76 | 1.8 | 12.1 | 1.89 | 663 | 717; 423; 672 |
+| 72, `--impaired` | Trial, traced | 82 | 2.3 | 16.3 | 1.30 | 503 | 780; 421; 770 |
+| 20 | Trial, traced | 81 | 2.1 | 11.8 | 1.84 | 720 | **1,112**; 436; 801 |
+| 7 | | 87 | 1.9 | 12.4 | 1.78 | 679 | 920; 394; 593 |
+| 47, `--impaired` | | 80 | 2.5 | 15.6 | 1.29 | 536 | **1,047**; 440; 986 |
+| 33 | | 88 | 2.7 | 13.5 | 1.89 | 648 | **1,032**; 441; 999 |
+| 66, `--impaired` | | 86 | 1.6 | 15.7 | 1.29 | 549 | 782; 448; 741 |
+
+**Bold runs are void.** Each of them had over 800 ms before its return, and the series at 1c66dc2 had 619 to 679 during it. I did not find whether these VMs, sorts in the later runs or the code explain that.
+
+- **A plain return is bound by the returner's link.** The first byte arrives after 1.3 to 2 s, of which 0.8 to 1.5 are the start on a disk of 150 operations a second. The missed records then come at 9 to 9.5 MB/s, from up to 50 sources
+  on cold connections, and the last comparisons take 0.8 s after the activation. Even at 11.5 MB/s that is 9.3 s for 80 MB, or 870 MB/s. At 1.1 TB only the link's share remains, which was not measured.
+- **An impaired return is bound by the returner's disk.** It proved 1.79 GB from 1.9 to 14.0 s, at 151 MB/s while a job ran. The rooflines of 12.0 to 12.3 s and a first proof after 1.6 s allow 580 to 625 MB/s.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -84,12 +85,18 @@ func (s *session) useStore(ctx context.Context, dataDirectory string, use func(*
 		return err
 	}
 	err = use(opened)
-	ctx, cancel := context.WithTimeoutCause(ctx, s.options.Timeout, errors.New("timeout while the store rewrites its records"))
+	ctx, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
+	progressAt := time.Now().Add(progressInterval)
 	// A merge is planned shortly after the rewrite that makes it necessary, so one idle reading is not enough.
 	for idleCount := 0; err == nil && idleCount < 10; err = sleep(ctx, pollInterval) {
-		if idleCount++; opened.GetStats().PendingRewriteBytes+opened.GetStats().UnreclaimedBytes > 0 || len(opened.ListUnverifiedKeys()) > 0 {
+		stats, unverified := opened.GetStats(), opened.ListUnverifiedKeys()
+		if idleCount++; stats.PendingRewriteBytes+stats.UnreclaimedBytes > 0 || len(unverified) > 0 {
 			idleCount = 0
+		}
+		if time.Now().After(progressAt) {
+			s.printProgress("waiting until the store is idle: %d bytes to rewrite, %d unreclaimed, %d unverified ranges", stats.PendingRewriteBytes, stats.UnreclaimedBytes, len(unverified))
+			progressAt = time.Now().Add(progressInterval)
 		}
 	}
 	return errors.Join(err, opened.Close())

@@ -253,3 +253,21 @@ func TestFlushCatalogForWritesOnlyForItsKeys(t *testing.T) {
 		f.checkLoss("start after the truncation of the flushed record", true)
 	})
 }
+
+func TestLogIsCheckpointedAfterStampsAloneHaveMadeItObsolete(t *testing.T) {
+	runWithStore(t, Options{}, 1<<30, func(f *fixture) {
+		f.putEach(makeRecords(1, 1000))
+		f.sleep(time.Minute)
+		var stamps []byte
+		for len(stamps) < 2*minCheckpointBytes {
+			stamps = appendStamp(stamps, f.segments[0].salt, 1)
+		}
+		f.log.mutex.Lock()
+		f.check(f.writeLogRecords(stamps))
+		f.log.mutex.Unlock()
+		obsoleteBytes := f.GetStats().UnreclaimedBytes
+		if f.sleep(time.Minute); obsoleteBytes == 0 || f.GetStats().UnreclaimedBytes != 0 {
+			t.Errorf("%d bytes were unreclaimed after the write and %d a minute later, expected some and then none", obsoleteBytes, f.GetStats().UnreclaimedBytes)
+		}
+	})
+}

@@ -105,6 +105,12 @@ func (s *Store) writeLogRecords(encoded []byte) error {
 	if err == nil {
 		s.writeMirror(encoded, s.log.size)
 		s.setLogSize(s.log.size + int64(len(encoded)))
+		s.mutex.RLock()
+		isCheckpointDue := s.getObsoleteLogBytes() > 0
+		s.mutex.RUnlock()
+		if isCheckpointDue { // Stamps and catalog entries supersede earlier ones, without a removal that would wake the reclaimer.
+			s.reclaimSignal.Notify()
+		}
 	}
 	return err
 }
