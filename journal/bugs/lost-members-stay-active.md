@@ -25,3 +25,8 @@
 - **Cause.** Each eviction that the subject had missed cost one witness, wherever in the network it was.
 - **Fix.** A grantor counts only those that rank on the subject's panel. After a restart it has only their number, and counts all.
 - **Test.** `TestOnlyMissedEvictionsOnThePanelCount`.
+- **Still open.** The second run had no alarm at any of its three checks, and all 4 snapshots, but it **failed**:
+  - 7 of 45 evictions took 42 to 139 s. With 3 evictions on the panel they need 13 signers, while a tenth of the members is silent and each entrant must first wait a departure timeout.
+  - The checker reported 51 violations of P7. In all 12 that it prints, as in the 12 of the first run, the node was eighth behind a destroyed member that was not evicted yet. P1 to P6 held.
+  - One newcomer stayed joining for 249 s, against a limit of 240 and a median of 25. With over 4 silent members it needs every affected one in one round. Above 200 members it may omit a silent subject; allowing that here contradicts `TestActivationNeedsTheAffectedMembersOrAllButFive`, and was not kept.
+  - Both runs had 7 cores of a busy machine. The only run that has passed preceded the fix for retirements.

@@ -76,3 +76,4 @@ No verdict could rely on a pulled one, because a node did not pull until it was 
 ## Price
 
 A power loss of a whole group within 2 s of a repair now stalls the cell, as one during the departure timeout before it did already. A node near an eviction syncs its checkpoints within 2 s, and no longer once per departure timeout. That cost was not measured by itself.
+A group that crashes and loses only its `checkpoints` files now stalls near an old eviction, where its history used to decide.

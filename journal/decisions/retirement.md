@@ -51,6 +51,6 @@ The model assumes that a snapshot reaches the group before the next is planned. 
 Of 1,000 random seeds, 16 needed the authority in a fresh network, 45 with old departures and snapshots, and 42 with old departures alone. Letting a member's history account for the marker gave 44, and was not built.
 Two aged seeds found a deadlock: an evicted member with an empty disk returned below the floor, and was refused. `table.confirmRetirement` now covers it.
 
-`test/faults/turnover.toml` ran once on 100 processes and 32 rings, with 20 writes and 100 reads a second and 5 nodes paused at a time. 75 founders were destroyed or left, and 4 snapshots retired 45 departures without `--force`.
+Two later runs [failed](../bugs/lost-members-stay-active.md#under-heavy-churn). `test/faults/turnover.toml` first ran on 100 processes and 32 rings, with 20 writes and 100 reads a second and 5 nodes paused at a time. 75 founders were destroyed or left, and 4 snapshots retired 45 departures without `--force`.
 No node had an alarm, and 2,000 unwritten keys got 404, at three points: after the turnover, 7 s after 33 nodes had returned from a minute's outage, and after a clean restart of all.
 Nobody was revoked, and all 7 promises held over 17,583 writes, 80,756 reads and 84,819 deletions. The network logs verified the groups of only 9,849 of 77,555 deletions. All 3 notaries were among the departed founders; whether that is the whole cause was not examined.
