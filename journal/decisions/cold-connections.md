@@ -72,6 +72,12 @@ A forwarder can scatter a record on its warm connections, so no uplink carries m
 The 7 handshakes run in parallel, while one new connection needs 5 round trips for the record before the scatter can start. A home node has CPU time to spare, and its uploads must end in 1.5 s.
 So the limit is what one connection carries in the time of 2 parts: 64 KiB above 30 ms, and 4 MiB below 1 ms. The commit "Forward records of up to 8 parts" has the wider limit.
 
+With that limit, one run on loopback took 0.7 handshakes and 28 ms of CPU time, where the first table has 7.5 and 49 on another processor. At 80 ms the median is 1,074 ms again.
+
+**The price is a paused forwarder.** A large record is not hedged: a hedge after 50 ms would scatter most of them twice, and the first report of progress takes 100 ms. So it waits until the forwarder counts as stalled.
+In the simulator that takes about 600 ms in all, against 20 to 200 on the direct path. It applies above 200 members, and below a round trip of 30 ms.
+`TestForwardedWriteDoesNotWaitForASilentForwarder` had such a record, which was never forwarded. It now has a small one, and checks that it is forwarded.
+
 ## What is left
 
 - **A large upload on home links still takes 7 handshakes.**

@@ -71,6 +71,7 @@ It is now an HMAC under a secret that the member and the entry node derive from 
 
 **I had rejected this above for a wrong reason.** A new secret costs little more than a signature, and a node caches those of all 40,000 members in about 5 MB.
 In 3 alternating runs on 4 shared cores, an upload took 2.64, 2.66 and 3.02 ms before, and 2.25, 2.07 and 2.13 after, with the idle cost and mixed sizes.
+`bench costs --nodes 36 --duration 5s` with forwarded writes gave 2.48, 2.56 and 2.79 ms before and 2.04, 2.05 and 2.64 after, also alternating. **On this Xeon the earlier build met 3.2 ms too**; the 3.5 to 4.2 ms were on an EPYC.
 
 P1 is as strong as before. The forwarder knows neither key. The tag covers the network, key, group and nonce, as the signature did, and the order of the two nodes, so that the entry node's own tags cannot be returned to it.
 Whoever steals the entry node's key can forge receipts to that node, but can also acknowledge uploads in its name. The X25519 key is the Ed25519 key in Montgomery form, because a second key would change every certificate.

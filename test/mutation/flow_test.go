@@ -8,7 +8,7 @@ func init() {
 		{"an end-to-end link admits everything", detectByTest("peer/flow", "TestEndToEndLinksBoundASharedQueue"), []edit{
 			{"peer/flow/link.go", "l.isEndToEnd && !l.hasStandingQueue(now)", "l.isEndToEnd"},
 		}},
-		{"a slow group counts as a standing queue", detectByTest("peer/flow", "TestSlowGroupsCauseNoEndToEndRefusal"), []edit{
+		{"a slow group counts as a standing queue", detectByTest("peer/flow", "TestOvertakenRequestDelaysNoBurst"), []edit{
 			{"peer/flow/ticket.go", "!isOvertaken || !t.link.isEndToEnd", "!isOvertaken || isOvertaken"},
 		}},
 		{"every late forwarded write is hedged", detectByTest("peer/flow", "TestOneLateRequestAtATimeIsHedged"), []edit{

@@ -12,6 +12,7 @@ import (
 type sharedQueueResult struct {
 	successCount, refusalCount    int
 	maxQueueDelay, maxRefusalTime time.Duration
+	maxAdmissionTime              time.Duration
 }
 
 // loadSharedQueue offers loadFactor times the capacity of one queue through 100 end-to-end links, at 15 requests per link and second.
@@ -39,6 +40,7 @@ func loadSharedQueue(t *testing.T, loadFactor float64, slowInterval int) (result
 					return
 				}
 				defer ticket.Close()
+				counted.maxAdmissionTime = max(counted.maxAdmissionTime, runtime.Now().Sub(arrivedAt))
 				busyUntil = max(busyUntil, runtime.Now()).Add(serviceTime)
 				delay := busyUntil.Sub(runtime.Now())
 				counted.successCount, counted.maxQueueDelay = counted.successCount+1, max(counted.maxQueueDelay, delay)
@@ -64,8 +66,8 @@ func TestEndToEndLinksBoundASharedQueue(t *testing.T) {
 }
 
 func TestSlowGroupsCauseNoEndToEndRefusal(t *testing.T) {
-	if result, _ := loadSharedQueue(t, 0.9, 20); result.refusalCount > 0 {
-		t.Errorf("got %+v, expected no refusal", result)
+	if result, _ := loadSharedQueue(t, 0.9, 20); result.refusalCount > 0 || result.maxAdmissionTime > 0 {
+		t.Errorf("got %+v, expected no refusal and no wait", result)
 	}
 }
 
@@ -93,4 +95,28 @@ func TestOneLateRequestAtATimeIsHedged(t *testing.T) {
 		sched.Sleep(runtime, time.Second)
 		requireHedge(2, true)
 	})
+}
+
+func TestOvertakenRequestDelaysNoBurst(t *testing.T) {
+	const burstCount = 100
+	scheduler, admittedCount := simsched.New(1), 0
+	t.Cleanup(scheduler.Close)
+	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+		link := NewEndToEndLink(runtime, fixedCongestion(0))
+		slow, _ := link.AdmitRequest(1, runtime.Now().Add(time.Minute))
+		for range 20 {
+			fast, _ := link.AdmitRequest(1, runtime.Now().Add(time.Minute))
+			sched.Sleep(runtime, 50*time.Millisecond)
+			fast.Complete()
+		}
+		slow.Complete()
+		for range burstCount {
+			if _, err := link.AdmitRequest(1, runtime.Now()); err == nil { // The deadline allows no wait.
+				admittedCount++
+			}
+		}
+	})
+	if admittedCount != burstCount {
+		t.Errorf("%d requests were admitted at once, expected %d", admittedCount, burstCount)
+	}
 }
