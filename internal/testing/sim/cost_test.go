@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // runOnQuietNetwork runs script on a converged network with short links, whose entry nodes use path.
@@ -52,11 +54,11 @@ func TestPeriodicComparisonFindsARecordThatOneMemberHolds(t *testing.T) {
 	}
 }
 
-func TestForwardedWriteDoesNotWaitForASilentForwarder(t *testing.T) {
-	t.Parallel()
+// writePastSilentForwarder returns an error if the write of data waits until the stall is noticed.
+func writePastSilentForwarder(t *testing.T, data []byte) (symptom error) {
 	const maxLatency = 150 * time.Millisecond // Noticing a stall takes 200 ms.
 	runOnQuietNetwork(t, replication.WritePathForward, func(s *simulation) {
-		tracked, startedAt := s.trackRecord(record.New([]byte("below two parts of any size"))), s.scheduler.Now()
+		tracked, startedAt := s.trackRecord(record.New(data)), s.scheduler.Now()
 		entry := s.listNearest(tracked.Key, s.members)[groupSize]
 		entry.run.process.Go(func() { s.writeRecord(entry, tracked) })
 		var forwarders []identity.PublicKey
@@ -69,10 +71,26 @@ func TestForwardedWriteDoesNotWaitForASilentForwarder(t *testing.T) {
 			}
 			packet.IsDropped = slices.Contains(forwarders, packet.To)
 		})
-		if latency := tracked.savedAt - startedAt; tracked.savedAt == 0 || latency > maxLatency {
-			t.Errorf("write from %v was acknowledged at %v, expected within %v", startedAt, tracked.savedAt, maxLatency)
+		if tracked.savedAt == 0 {
+			t.Error("the write is not acknowledged after 1s")
+		} else if latency := tracked.savedAt - startedAt; latency > maxLatency {
+			symptom = fmt.Errorf("the write of %d bytes took %v, expected at most %v", len(data), latency, maxLatency)
 		}
 	})
+	return symptom
+}
+
+func TestForwardedWriteDoesNotWaitForASilentForwarder(t *testing.T) {
+	t.Parallel()
+	if err := writePastSilentForwarder(t, []byte("below two parts of any size")); err != nil {
+		t.Error(err)
+	}
+}
+
+// A record that the forwarder scatters is not hedged. See journal/decisions/cold-connections.md.
+func TestKnownBugLargeWriteWaitsForASilentForwarder(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "unhedged-large-write", writePastSilentForwarder(t, make([]byte, 2000)))
 }
 
 func TestForwardedLargeRecordReachesOneMember(t *testing.T) {
