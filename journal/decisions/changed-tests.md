@@ -158,3 +158,35 @@ The five mutations that only unit tests detected:
 | The addresses of revoked members | Needed. Newcomers in the script had bootstrap peers on the revoked side, so it failed on only 1 of 12 seeds. Without those it fails on 4 of 4. |
 | Canceled polls | Needed. Its former test fails again without it, by the order of its messages, and the direct one stays. |
 | The backlog of a saved write | Not settled. The overload scripts pass without it on 2 seeds, so only a benchmark can show that it is needed. |
+
+## From e6934d51 to 3cb18367
+
+A review by a model that wrote none of these changes. No scenario changed. The 252 mutations of the areas with the most changes were all detected at a5cb3649.
+
+| File or test | Verdict | Evidence |
+| --- | --- | --- |
+| `checker/judge_disks.go`, `audit.go`, `prunelog.go` | **Was weaker; mended** | The longer interval also excused a receipt or proof after the decision. `TestVoteAfterADecisionNeedsALaterDeletion` passes at e6934d51, and failed until only inventories got that interval. The mend also touches `judge_operations.go`, and has had no other review. |
+| `sim/check_messages.go` | As strict as at a6acd1e | It fails on a malformed request, list or proof, and on a wrong number of replies. |
+| `sim/check_convergence.go` | As strict as at a6acd1e in fresh networks | The condition is the same. |
+| `sim/exemption.go`, `aged.go` | Stricter than at e6934d51 in its trigger; **its ceiling is fitted** | The accepted loss needs that condition too, but covers all keys. Its ceiling rose from 2% to 4.5% after the measurement. |
+| `sim/fault_cleanstop.go`, `member.go` | Stricter | Every second clean restart is also a reboot. |
+| `TestForwardedWriteDoesNotWaitForASilentForwarder` | Stricter for small records; **the old input fails** | Its 101 bytes took 20 ms on the direct path, and now 592 ms. That is now `TestKnownBugLargeWriteWaitsForASilentForwarder`. |
+| `TestOutageAfterAnOldDepartureRaisesNoAlarm` | True to its name; **the old input fails** | A loss of only `checkpoints` on all members now needs a revocation: `TestKnownBugLostCheckpointsAfterAnOldEviction`. |
+| `uploadallowance_test.go` | **Had dropped an open bug; mended** | A modified node spreads 12 of 12 allowances by a leave. The test and the row are back. |
+| `seal_test.go` | Same or stricter | The old input of `TestCopiesOfOneCleanStop...` is implied by the new test of snapshots. The cost of the boot marker had no test: `TestKnownBugRebootWithOneMemberMissing`. |
+| `voting/history_test.go` | **Was weaker; mended** | Two mutations of rules that remain survived the package's tests. The test is back, with four mutations. |
+| Other tests of `voting`, `tombstones_test.go`, `retirement_test.go` | Same | The deleted cases were of deleted rules. The changed ones expect fewer exemptions. |
+| `nightly_test.go` | **Was weaker; mended** | It had lost the default parallelism. |
+| `TestEndToEndLinksBoundASharedQueue` | **Weaker** than at its first commit | It ignores the first 20 s, not 12. With 12 it fails at 85% of the capacity, and with 14 it passes. |
+| `TestGrantorCountsMissedRemovals` | Same | The revocation is now counted, and the discard of counts is still asserted. |
+| `TestLostTableDiscardsCheckpoints`, `revokedturnover_test.go` | Same; stricter | Their mutations are detected. |
+| `TestRemoveExpired`, `TestFalseSizesDelayNoJoin`, `torn_test.go` | Stricter | All old cases remain, and two known bugs became assertions. |
+| `gateway/batch_test.go` | Same, for a changed API | An unreleased batch result names no replicas any more. |
+| `collector_test.go`, `wire_test.go`, `public_test.go`, and other renamings | Same | |
+| Mutations of tombstones | Coarser | They remove both pulls. Removing only the old one still fails two tests. |
+| `bench churn`: batched preload | Same | It no longer counts 5 replicas per acknowledgement, but all 7 copies are verified and noted before the faults. |
+| `bench churn`: status samples | No check is weaker; **figures are coarser** | The peak surplus is sampled every 6 scaled minutes, not 2, and a killed node loses up to that much of its counters. |
+| Preloads retry a 429 for 5 minutes | Same | No measured request is retried. |
+| `docs/promises.md` | No promise or condition changed | The checker's instructions moved. P3 does not name the reboot beside the crash, which the known issues do. |
+| The other docs | **Six limits were lost; restored** | Three of allowances, one of a recovery, and two conditions of a valid benchmark. Many thresholds are now only in the journal and the code. |
+| `docs/known-issues.md` | Complete, but for one test | Every named test exists, and every `TestKnownBug` has a row. The failure of `turnover.toml` has no expected-to-fail test. |

@@ -151,7 +151,7 @@ A node becomes an entry node, and a candidate for the next fault, once it votes.
 
 | Figure | Target |
 | --- | --- |
-| `hour_N_peak_surplus_count`, sampled every 2 scaled minutes | Levels off |
+| `hour_N_peak_surplus_count`, sampled every 6 scaled minutes (2 before efdff36d) | Levels off |
 | `final_reclaim_scaled_minutes`, until no surplus is left. Deferred repairs may end later; the final checks wait for them. | At most 30 |
 | `bytes_moved_per_byte_freed`, `store_bytes_read_per_byte_freed` during the faults. They include repairs, client reads and the page cache. | None; compare runs with and without `--full` |
 | `idle_pss_mib`, `idle_core_percent`, `idle_sent_bytes_per_second`: means per node over 30 s after the upload, most of which is not idle yet, so use `--idle 120s`; `idle_empty_*` before it | Under 32 MiB and 0.5% |
