@@ -79,6 +79,8 @@ Three alternating runs on a dedicated VM with 32 cores. The four workloads ran a
 My timeout of 210 s ended two runs of a6acd1e before their figure. Another pair with 400 MB gave 0.893 for a6acd1e and 0.882. **So the [flow controller](flow-control.md) has not slowed `home`.**
 Small reads wait about 90 ms longer than in a6acd1e, behind the two queued reads of a proof. The wave misses 85% in both builds, with a generator that ran 9 to 20 ms late; I did not trace it.
 
+One run of `home --nodes 16 --node-size 300MB --uplink-mbit 20` on 4 shared cores had no failed request and 0.83 of the link. It was void: read p99 was 2,116 ms, and 2,738 before the join. [An earlier build](hand-off-yield.md#slow-uplinks) had 1,674.
+
 ## A node that exited
 
 In one run of `TestEmulatedBenchmarksCompleteAtTinySizes` on an overloaded machine, a node was gone 20 s into a return, and its log with it. **The cause is unknown.** No code ends a node for a slow disk, and the kernel logged no kill.
