@@ -145,3 +145,17 @@ Before the work on the full size: 50,000 files of 1 KB and one of 100 MiB, 12 no
 | `check` | 49.2, 40.0, 45.0 | 12.7, 8.1, 8.9 |
 | `import` with 1% changed | 45.2, 36.7, 42.7 | 6.4, 4.6, 4.0 |
 | The same with `--parent` |  | 1.5, 2.3, 1.2 |
+
+The full size, with `scripts/time-deposit`, on 2 cores of a Xeon whose load average was 40 to 3,400, and ext4 in memory. No run was on a disk, or on 4 cores as the baseline was.
+The script uses each release's own `devnet`, because a6acd1e refuses the configuration that today's `bench --binary` writes. Its `restore` cannot write the large file, so both restore only the small ones.
+
+| Command | a6acd1e | b32e4408 | a6acd1e, second series | e89adca9 |
+| --- | --- | --- | --- | --- |
+| `import` | 50.6, 59.5, 62.5 | 17.6, 15.9, 16.3 | 72.2, 67.4, 60.7 | 19.5, 16.6, 13.6 |
+| `export` | | | 95.7, 89.7, 57.2 | 18.2, 16.9, 13.3 |
+| `restore` | | | 85.9, 60.6, 46.5 | 11.2, 10.6, 9.4 |
+| `check` | 178, 224, 239 | 19.3, 18.7, 19.9 | | 16.3, 16.5, 13.4 |
+| `--parent`, 1% changed | | 2.4, 2.1, 2.6 | | 3.2, 3.0, 1.9 |
+| Rerun, 1% changed | | 6.9, 7.2, 7.0 | | 8.0, 8.7, 5.5 |
+
+The first of the six pairs of imports misses the target, with 2.9 times; the others have 3.7 to 4.5. One `bench deposit` of e89adca9 was valid, with 20.5, 12.0, 13.7, 16.7, 2.1 and 8.2 s.
