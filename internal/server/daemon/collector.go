@@ -17,6 +17,8 @@ const (
 	// A node that serves clients allocates in bursts, so its headroom takes shrinkDuration to fall. That of an idle node falls at once.
 	shrinkDuration        = time.Minute
 	maxIdleBytesPerSecond = 128 << 10
+	// Only a heap of up to maxKeptHeapBytes keeps its headroom, so that a large member table or index costs no further memory.
+	maxKeptHeapBytes = 64 << 20
 	// burstDivisor bounds the growth of the headroom by a part of the bytes allocated since the last sample. Objects that outlive a burst,
 	// such as hundreds of new connections, keep every span of the heap that it has used.
 	burstDivisor     = 4
@@ -68,7 +70,8 @@ func computeHeadroom(previous, current heapSample, previousHeadroom float64) (he
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), minRateInterval).Seconds()
 	headroom = min(bytesPerSecond*collectionInterval.Seconds(), previousHeadroom+(current.allocated-previous.allocated)/burstDivisor)
 	if bytesPerSecond > maxIdleBytesPerSecond {
-		headroom = max(headroom, previousHeadroom*(1-current.time.Sub(previous.time).Seconds()/shrinkDuration.Seconds()))
+		keptHeadroom := previousHeadroom * (1 - current.time.Sub(previous.time).Seconds()/shrinkDuration.Seconds())
+		headroom = max(headroom, min(keptHeadroom, maxKeptHeapBytes-current.live))
 	}
 	headroom = max(min(headroom, maxHeadroomBytes), getMinHeadroom(current))
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))

@@ -44,6 +44,13 @@ func TestHeadroomOutlastsAPauseBetweenBursts(t *testing.T) {
 	}
 }
 
+func TestLargeHeapKeepsNoHeadroom(t *testing.T) {
+	current := heapSample{time: time.Time{}.Add(time.Second), allocated: 2 * maxIdleBytesPerSecond, live: 80 << 20}
+	if headroom, _ := computeHeadroom(heapSample{}, current, maxHeadroomBytes); headroom != 10<<20 {
+		t.Errorf("headroom is %.0f bytes with a live heap of 80 MiB, expected 10 MiB", headroom)
+	}
+}
+
 func TestNotifyAfterCollectionsRepeats(t *testing.T) {
 	collected := make(chan struct{}, 1)
 	notifyAfterCollections(collected)
