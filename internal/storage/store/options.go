@@ -27,7 +27,7 @@ type Options struct {
 	// Turn it on to test a disk or a filesystem: see journal/bugs/k14-torn-tail-hides-loss.md.
 	SyncEnds bool `toml:"sync_ends"`
 	// IgnoreUploadLatency keeps hand-off writes, proof reads and holes from waiting for small uploads. Where many nodes share a saturated device,
-	// that shortens a join wave by about a tenth. It is off because it doubles the latency of uploads meanwhile.
+	// that shortens the pruning of a join wave by up to a tenth. It is off because it doubles the median latency of uploads meanwhile.
 	// Turn it on if freeing space is more urgent than uploads: see journal/decisions/wave-timeline.md.
 	IgnoreUploadLatency bool `toml:"ignore_upload_latency"`
 	// MinGeneration is an earlier result of GetGeneration. A store that has not continued from it reports a loss.

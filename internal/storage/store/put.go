@@ -81,12 +81,8 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 	defer s.pendingWriteBytes.Add(-storedBytes)
 	if priority == quota.PriorityClient {
 		s.recordRequest()
-		s.pendingUploadCount.Add(1)
-		defer func() {
-			if s.pendingUploadCount.Add(-1) == 0 {
-				s.uploadsFinished.Notify()
-			}
-		}()
+		s.uploads.addPending(1)
+		defer s.uploads.addPending(-1)
 	}
 	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes, isBackground: priority != quota.PriorityClient})
 	if err != nil {

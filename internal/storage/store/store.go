@@ -86,13 +86,11 @@ type Store struct {
 	batchReadBytes                         atomic.Int64
 	// directReadTime is the time.Duration of the latest direct read of a large batch.
 	directReadTime atomic.Int64
-	// uploadsFinished is notified when pendingUploadCount falls to zero. streamMutex protects streamResumedAt.
-	pendingUploadCount atomic.Int64
-	uploadsFinished    sched.Signal
-	streamResumedAt    sched.Instant
+	// uploads tracks the writes of clients, and smallUploads those in the lanes of small records.
+	uploads, smallUploads uploadTracker
+	streamResumedAt       sched.Instant // streamMutex protects it.
 	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
 	hasServedRequest atomic.Bool
-	smallUploads     uploadTracker
 
 	isClosed, areReadErrorsPermanent atomic.Bool
 	// missingData is constant after Open.
@@ -155,7 +153,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		directSlots:   sched.NewSemaphore(runtime, directQueueDepth),
 		tasks:         sched.NewTaskGroup(runtime, 5),
 		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
-		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(), uploadsFinished: runtime.NewSignal(),
+		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
 	}
 	for id := range s.lanes {

@@ -88,9 +88,7 @@ func (r *batchReader) startChunk() chunk {
 func (s *Store) acquireDirectSlot() {
 	startedAt := s.runtime.Now()
 	s.directSlots.Acquire()
-	s.uploadsFinished.Wait(0)
-	if now := s.runtime.Now(); now.Sub(startedAt) >= minSeekingWait && s.pendingUploadCount.Load() > 0 {
-		s.uploadsFinished.Wait(min(now.Sub(s.streamResumedAt), maxWritePause))
+	if now := s.runtime.Now(); now.Sub(startedAt) >= minSeekingWait && s.uploads.waitUntilIdle(s.runtime, min(now.Sub(s.streamResumedAt), maxWritePause)) {
 		s.streamResumedAt = s.runtime.Now()
 	}
 }

@@ -16,7 +16,7 @@ const (
 	maxYieldDuration = 25 * time.Millisecond
 )
 
-// uploadTracker counts the pending writes of small uploads. It is safe for concurrent use.
+// uploadTracker counts the pending writes of uploads. It is safe for concurrent use.
 type uploadTracker struct {
 	mutex        sync.Mutex // protects the fields below
 	pendingCount int
@@ -33,12 +33,12 @@ func (t *uploadTracker) addPending(delta int) {
 	}
 }
 
-// waitUntilIdle returns once no upload is pending, or after timeout.
-func (t *uploadTracker) waitUntilIdle(runtime sched.Runtime, timeout time.Duration) {
+// waitUntilIdle returns once no upload is pending, or after timeout. It reports whether one was pending.
+func (t *uploadTracker) waitUntilIdle(runtime sched.Runtime, timeout time.Duration) (wasPending bool) {
 	t.mutex.Lock()
-	if t.pendingCount == 0 || timeout <= 0 {
+	if wasPending = t.pendingCount > 0; !wasPending || timeout <= 0 {
 		t.mutex.Unlock()
-		return
+		return wasPending
 	}
 	signal := runtime.NewSignal()
 	t.waiters = append(t.waiters, signal)
@@ -47,6 +47,7 @@ func (t *uploadTracker) waitUntilIdle(runtime sched.Runtime, timeout time.Durati
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.waiters = slices.DeleteFunc(t.waiters, func(other sched.Signal) bool { return other == signal })
+	return true
 }
 
 // yieldToUploads follows a background request to the device that began at startedAt.
