@@ -83,6 +83,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Long direct reads, shared among challenges](decisions/direct-reads.md)
 - [Where the time of a return goes](decisions/return-timeline.md)
 - [Audits that start, travel and commit together](decisions/grouped-audits.md)
+- [Why join waves were slow at random](decisions/wave-timeline.md)
 - [Who reads what in a join](decisions/join-reads.md)
 - [Compaction during a join, without holes](decisions/join-without-holes.md)
 - [The disk's part in a join wave](decisions/disk-operations.md)

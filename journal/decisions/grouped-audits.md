@@ -51,6 +51,7 @@ A run on a fast disk takes 6.4 to 7.0 s: 0.35 to start the newcomers, 1.7 to cop
 
 In 8 of the last 12 runs, the disk wrote at about a third of its usual rate, and the hand-off took 3.9 to 10.2 s. So `--paused 0` could not be compared; the fastest runs took 6.9 s with it and 6.4 without.
 **Two of those runs then needed 8 s to prune instead of 4, for an unknown reason.** They had no trace, and a rate limit on 24 nodes did not reproduce it. Holes that stayed deferred for their whole 7.5 s would fit, so they now resume with the last small audit. That was not timed.
+[wave-timeline.md](wave-timeline.md) has the causes that were found later.
 
 ## What remains of a return
 

@@ -59,6 +59,9 @@ So a rule that waits for the eviction reaches 60 ppm only if its copy takes abou
 The counter starts at "wait" with each process, which costs a few ppm without pauses. With 2,000 nodes for 30 days and pauses, four seeds gave 22.8, 22.1, 22.0 and 21.7 Mbit/s, so the target is met only within their spread.
 A paused newcomer, for which a node has deferred a cell, ended that deferral too, and no longer does. The repetition of a poll after 1/16 of a lease is gone.
 
+One run each with all 40,000 nodes gave 21.6 Mbit/s, 110 ppm and 1.1% late with pauses, for 7 days, and 21.7, 64 and 0.4% without, for 30 days.
+With pauses, 0.55% of the keys were unwritable on average, and the median large return took 36 minutes instead of 22. That run takes about 4 minutes of one core for each day.
+
 ## Audits: the model was wrong, not the daemon
 
 **Wrong guess: the daemon needs a rule to wait for a paused prover.** It joins no queue above 19 s and surveys again for each batch, so a member that resumes takes over at once.

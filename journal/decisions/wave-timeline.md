@@ -30,7 +30,7 @@ A loop device in memory was no control: in one run with 27% of steal, it wrote 1
 
 ### A cell slept for an estimate
 
-On 5 overloaded cores, all 5 runs with this trace ended with about 4 to 6 s in which only a few dozen audits ran. A cell whose survey had found queues of over 19 s slept for the excess, up to 7.5 s. Shared reads emptied those queues in about 3 s.
+On 5 overloaded cores, all 5 runs with this trace ended with about 4 to 6 s in which little else ran than the last of 11 to 159 postponed audits. A cell whose survey had found queues of over 19 s slept for the excess, up to 7.5 s. Shared reads emptied those queues in about 3 s.
 Small audits are surveyed after a failure, or when the load inflates the round trip. This fits the two unexplained pruning phases of 8 s in [grouped-audits.md](grouped-audits.md), which had no trace.
 
 Such a cell now sends one held query to the member whose queue decides. In `TestSurveyIsRepeatedOnceLongQueuesHaveEmptied`, queues that empty after 1 s give a deletion after 1.5 s.
@@ -47,7 +47,7 @@ In one further overloaded run with a trace, the last such audit started at 12.4 
 ## Uploads wait behind background requests
 
 An fsync is three requests in a row, and each waited 7 ms behind those of 46 nodes. A task that has finished a bulk commit, a small proof read or a hole now waits for its node's pending small uploads, for up to a multiple of that request's time.
-The slower the uploads, the fewer background requests are queued. One run each with `--baseline 10s`, on one VM whose disk varied:
+The slower the uploads, the fewer background requests are queued. One run each with `--baseline 10s` except the first, on one VM whose disk varied:
 
 | Variant | Upload p50; p99, ms | Proof reads, GB/s | Seconds |
 | --- | --- | --- | --- |
@@ -92,7 +92,7 @@ Upload p99 is highest in the half second of the take-overs, at about 90 ms, when
 One of them had not pruned everything at its timeout of 100 s; with twice the load and a longer timeout, pruning ended after 248 s.
 
 A third silent member does reproduce it. With `--paused 3`, 11 of 16 newcomers were active and unsynchronized until the timeout of 60 s. On 32 rings some groups then have 3 silent members,
-and [a take-over must not be confirmed there](../../docs/protocol.md). The benchmark's two paused nodes leave no slack, so one more that hangs or exits has this effect until it is evicted.
+and [a take-over must not be confirmed there](../../docs/protocol.md#confirmation). The benchmark's two paused nodes leave no slack, so one more that hangs or exits has this effect until it is evicted.
 I inferred that from the rule, and whether the original run had such a member is unknown. The status now has `not_synchronized_reason`, which the benchmark prints, and it refuses `--paused 3` on several rings.
 
-In one overloaded run, 3 nodes exited during the preload's sorts. Their logs were not kept, and no later run repeated it.
+In one overloaded run, a node exited during the preload's sorts, for an unknown reason. Its log was not kept, and no later run repeated it.
