@@ -159,7 +159,7 @@ The five mutations that only unit tests detected:
 | Canceled polls | Needed. Its former test fails again without it, by the order of its messages, and the direct one stays. |
 | The backlog of a saved write | Not settled. The overload scripts pass without it on 2 seeds, so only a benchmark can show that it is needed. |
 
-## From e6934d51 to 3cb18367
+## From e6934d51 to d488d860
 
 A review by a model that wrote none of these changes. No scenario changed. The 252 mutations of the areas with the most changes were all detected at a5cb3649.
 
