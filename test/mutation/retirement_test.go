@@ -66,7 +66,13 @@ func init() {
 			{"rules/lease/rules.go", " && IsEvictableBy(t.VoteCount, t.PanelSize)", ""},
 		}},
 		{"silent members need no witnesses", byMembership("TestThirdSilentMemberNeedsWitnesses"), []edit{
-			{"protocol/membership/eviction.go", " + len(s.listOtherSilent(view, subject))", ""},
+			{"protocol/membership/eviction.go", " + len(s.listOtherUnaware(view, subject))", ""},
+		}},
+		{"a ping confirms the view", detectByTest("testing/sim", "TestPingsAcrossPartitionDoNotSplitTheNetwork"), []edit{
+			{"protocol/membership/eviction.go", "wire.Encode(wire.MethodExcludeLeases, &wire.ExcludeLeases{ActiveDigest: view.computeActiveDigest()})", "wire.MethodPing.NewRequest()"},
+		}},
+		{"another view confirms the view", byMembership("TestMemberWithAnotherViewIsUnaware"), []edit{
+			{"protocol/membership/eviction.go", "if reply.GetStatus() == wire.StatusOK {", "if reply.GetStatus() != wire.StatusNoReply {"},
 		}},
 		{"no missed eviction is on the panel", detectByTest("testing/sim", "TestEvictionsDuringPartitionDoNotSplitTheNetwork"), []edit{
 			{"protocol/membership/witness.go", "if slices.Contains(missed, position) {", "if slices.Contains(missed[:0], position) {"},

@@ -3,6 +3,7 @@ package wire
 import "github.com/fenwick-commons/fenwick/internal/core/placement"
 
 // MethodExcludeLeases has the request ExcludeLeases. The reply lists those of its Silent that hold no lease.
+// With an empty Silent, StatusOK only confirms ActiveDigest.
 const MethodExcludeLeases Method = 60
 
 // ExcludeLeases asks which silent members get too few grants for a lease, if no other active member gives them one.

@@ -174,15 +174,24 @@ func (s *Service) needsNoWitnesses(view *View, subject *identity.Member, tally l
 	if view.listSurveyed() == nil || !tally.NeedsNoWitnesses(1+revokedCount) {
 		return false
 	}
-	return tally.NeedsNoWitnesses(1 + revokedCount + len(s.listOtherSilent(view, subject)))
+	return tally.NeedsNoWitnesses(1 + revokedCount + len(s.listOtherUnaware(view, subject)))
 }
 
-// listOtherSilent pings the surveyed members other than subject, and returns those that do not answer.
-func (s *Service) listOtherSilent(view *View, subject *identity.Member) []*identity.Member {
-	surveyed := slices.DeleteFunc(view.listSurveyed(), func(member *identity.Member) bool { return member == subject })
-	round := s.newPingRound(view)
-	round.reachAll(surveyed)
-	return round.listSilent(surveyed)
+// listOtherUnaware returns the surveyed members other than subject that do not confirm the active members of view.
+// A ping is not enough: a member can answer one and still count the grants of evicted or displaced members.
+func (s *Service) listOtherUnaware(view *View, subject *identity.Member) []*identity.Member {
+	unaware := slices.DeleteFunc(view.listSurveyed(), func(member *identity.Member) bool { return member == subject })
+	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+	request := wire.Encode(wire.MethodExcludeLeases, &wire.ExcludeLeases{ActiveDigest: view.computeActiveDigest()})
+	for _, member := range unaware {
+		fanout.Send(member, request)
+	}
+	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
+		if reply.GetStatus() == wire.StatusOK {
+			unaware = slices.DeleteFunc(unaware, func(member *identity.Member) bool { return member == reply.Peer })
+		}
+	}
+	return unaware
 }
 
 // excludesHiddenGrants is hidden.ExcludesLease, or else listWithoutLease. It counts the silent members only if the result depends on them.
@@ -192,7 +201,7 @@ func (s *Service) excludesHiddenGrants(view *View, subject *identity.Member, tal
 	if hidden.SilentCount = len(surveyed); hidden.ExcludesLease(tally) {
 		return true
 	}
-	silent := s.listOtherSilent(view, subject)
+	silent := s.listOtherUnaware(view, subject)
 	hidden.SilentCount = len(silent)
 	return hidden.ExcludesLease(tally) || surveyed != nil && slices.Contains(s.listWithoutLease(view, append(silent, subject)), subject)
 }

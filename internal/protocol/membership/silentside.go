@@ -125,8 +125,11 @@ func (s *Service) listWithoutLease(view *View, silent []*identity.Member) []*ide
 func (s *Service) handleExcludeLeases(request *wire.ExcludeLeases) transport.Message {
 	view := s.GetStanding().View
 	isSurveyed := quorum.GroupSize <= view.ActiveCount && view.ActiveCount <= maxSurveyedCount
-	if len(request.Silent) > maxSilentCount || !isSurveyed || view.computeActiveDigest() != request.ActiveDigest {
+	if len(request.Silent) > maxSilentCount || len(request.Silent) > 0 && !isSurveyed || view.computeActiveDigest() != request.ActiveDigest {
 		return wire.StatusViewMismatch.NewReply()
+	}
+	if len(request.Silent) == 0 && s.isDiskFailed() { // A restart would restore an earlier view.
+		return wire.StatusDiskFailed.NewReply()
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

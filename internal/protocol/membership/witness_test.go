@@ -114,6 +114,21 @@ func TestThirdSilentMemberNeedsWitnesses(t *testing.T) {
 	}
 }
 
+func TestMemberWithAnotherViewIsUnaware(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	service := n.services[11]
+	current := service.GetStanding().View
+	other := &View{Self: current.Self, ActiveCount: current.ActiveCount - 1}
+	other.members = slices.DeleteFunc(slices.Clone(current.members), func(member *identity.Member) bool { return member.Position() == n.certificates[1].Position })
+	for expectedCount, view := range map[int]*View{0: current, 9: other} {
+		actualCount := -1
+		n.processes[11].Go(func() { actualCount = len(service.listOtherUnaware(view, current.GetMember(n.certificates[0].Position))) })
+		if n.scheduler.RunFor(3 * time.Second); actualCount != expectedCount {
+			t.Errorf("with %d active members in the view, %d are unaware, expected %d", view.ActiveCount, actualCount, expectedCount)
+		}
+	}
+}
+
 func TestOnlyMissedEvictionsOnThePanelCount(t *testing.T) {
 	n := startTestNetwork(t, 40)
 	n.scheduler.RunFor(10 * time.Second)

@@ -75,8 +75,8 @@ func (t EvictionTally) IsQuorum() bool {
 }
 
 // NeedsNoWitnesses reports whether the votes suffice although the subject may have a lease on the grants of evicted members.
-// unawareCount bounds the members that may hold a lease without knowing of the eviction: the silent active ones, the subject among them,
-// and the revoked ones. So few are a stale side, which is no quorum of a group and supports nobody.
+// unawareCount bounds the members that may hold a lease without knowing of the eviction: the active ones that are silent or have another view,
+// the subject among them, and the revoked ones. So few are a stale side, which is no quorum of a group and supports nobody.
 func (t EvictionTally) NeedsNoWitnesses(unawareCount int) bool {
 	return unawareCount <= quorum.MaxMissing && IsEvictableBy(t.VoteCount, t.PanelSize)
 }

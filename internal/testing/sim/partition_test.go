@@ -9,6 +9,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -147,4 +148,40 @@ func TestEvictionsDuringPartitionDoNotSplitTheNetwork(t *testing.T) {
 func TestRetirementDuringPartitionDoesNotSplitTheNetwork(t *testing.T) {
 	t.Parallel()
 	runPlan(t, "script", 1, (*simulation).evictSupporters, supporterEviction{shouldRetire: true})
+}
+
+// evictSupportersThatAnswerPings cuts off 21 of 56 founders, but delivers every ping. The 11 unleased ones are evicted.
+// The 5 supporters keep their leases on the grants of those, and give support to 5 members of one group.
+func (s *simulation) evictSupportersThatAnswerPings() {
+	voters, supporters, unleased := []int{1, 2, 3, 4, 5}, []int{12, 21, 30, 39, 48}, []int{9, 15, 18, 24, 27, 33, 36, 42, 45, 51, 54}
+	stale, ring := slices.Concat(voters, supporters, unleased), placement.SpreadPositions(56)
+	countOnPanel := func(subject int, side []int) int {
+		return len(slices.DeleteFunc(listPanel(ring, subject), func(index int) bool { return !slices.Contains(side, index) }))
+	}
+	for index := range ring {
+		switch {
+		case slices.Contains(voters, index):
+			for countOnPanel(index, supporters) < len(supporters) || countOnPanel(index, voters) > 0 || countOnPanel(index, unleased) == 0 {
+				s.operator.FillRandom(ring[index][8:])
+			}
+		case slices.Contains(supporters, index):
+			for countOnPanel(index, unleased) < 8 || countOnPanel(index, stale) != 11 {
+				s.operator.FillRandom(ring[index][8:])
+			}
+		default:
+			s.redrawPosition(ring, index, stale, 0, 3)
+		}
+	}
+	s.startNetworkAt(ring, time.Minute)
+	s.sleep(2 * s.networkFile.LeaseDuration())
+	s.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+		return slices.Contains(stale, sender.index) != slices.Contains(stale, receiver.index) && getMethod(packet) != wire.MethodPing
+	})
+	s.sleep(10 * s.networkFile.DepartureTimeout())
+	s.writeAndReadAcrossPartition()
+}
+
+func TestPingsAcrossPartitionDoNotSplitTheNetwork(t *testing.T) {
+	t.Parallel()
+	runSimpleScript(t, (*simulation).evictSupportersThatAnswerPings)
 }
