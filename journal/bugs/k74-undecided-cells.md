@@ -57,3 +57,7 @@ The second option would be sound if reports and checkpoints covered leaves and a
 
 A model that did not write the argument **confirmed** it for crashes, which is now a limit of the fault model. It is the cause in [50 of 55 seeds](../decisions/checkpoints-replace-history.md#why-seeds-still-need-the-authority).
 Signing that a member was silent before the crash would not help: a snapshot from that time has the same signature. The other pairs stay open.
+
+A second model **confirmed** it. In the two executions of the first pair every reachable disk and message is equal, and P3 forbids 404 in the second, because A's disk has the record.
+A sixth node on the path of each acknowledgement would decide exactly 4 crashes, but not a crash of the whole network, where that node may be restored too. The limit rests on the fault model's rule that a crash cannot be told from a restore.
+It does not cover a SIGKILL on a machine that keeps running, which the journal of receipts above would decide.

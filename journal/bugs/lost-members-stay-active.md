@@ -10,7 +10,9 @@
 - **Rejected.** Leases and evictions by a share of the whole network would be exact, but need a message to every member in each lease duration, and a new form of eviction.
   The [missed removals](revocation-and-joins-block-evictions.md) do not help in the test, where the lost members really could hold leases. They could replace the witnesses for at most 6 lost members, which was 1 of those 20 histories.
 - **Test.** `TestLossOfUnderAThirdNeedsNoRevocation` is expected to fail, and shows the first cause. `TestRandomJoinsAndLossesNeedNoRevocation` leaves both out.
-- **Independent check: confirmed.** A model that did not write the argument found no evidence that separates that test from the partition. It is listed as a limit.
+- **Independent check: confirmed.** A model that did not write the argument found no evidence that separates that test from the partition.
+- **Second independent check, by a model: no limit of the fault model.** The two executions are indistinguishable, but only the panel rule forbids an eviction in the second. No promise lets 7 of 22 members vote.
+  With leases from over 1/3 of the whole network and evictions by 2/3 of it, those 7 have no lease, a half has one, and any loss of under a third is evicted. That option was rejected above for its cost, so the row is an open bug again.
 
 ## Without its grantors
 
@@ -18,6 +20,15 @@
 - **Fix.** Up to 200 members, no witness is needed if a survey finds at most 2 silent or revoked members, the subject included. Those are a stale side, which newcomers could already leave behind. With 3, they could support a joiner with a panel of 8.
 - **Still open** for 3 such members, which includes 2 old revocations, and above 200 members.
 - **Tests.** `TestLostMemberIsEvictedWithoutItsGrantors`, `TestEvictionWithoutWitnessesLeavesOnlyAStaleSide`, `TestThirdSilentMemberNeedsWitnesses`.
+
+### The survey gave a wrong 404
+
+- **Found by** a model that did not write the rule, in a script. 21 of 56 founders are cut off, but every ping is delivered. 11 lose their leases and are evicted. 5 keep theirs on the grants of those, and give support to 5 of one group.
+  The survey found no silent member, so the first 5 were evicted without witnesses, and then the others with them. All 10 kept voting, and a saved record got 404. A first script, with 12 of 28 cut off, did not fail.
+- **Cause.** The argument needs the surveyed members to know of the earlier evictions. A reply to a ping does not show that.
+- **Fix.** A member counts as unaware unless it confirms the collector's digest of the active members. The waiver of hidden grants has had the same survey since a6acd1e, and now has this one; no script was written for that.
+- **Price.** An eviction that needs the survey is retried if 2 members have another view at that moment. That was not measured under heavy churn.
+- **Tests.** `TestPingsAcrossPartitionDoNotSplitTheNetwork`, `TestMemberWithAnotherViewIsUnaware`.
 
 ## Under heavy churn
 

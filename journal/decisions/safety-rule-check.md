@@ -81,3 +81,17 @@ Trusting a crash would give a wrong 404 after 4 restores, where a clean stop als
 
 - Power losses and full disks on real processes, so the fewer syncs of the table and the catalog were only read. Two processes with one key.
 - Registrars' snapshots, old tombstone archives, upload allowances, the flow controller, and real processes above 200 members.
+
+# A third check: witnesses, inherited checkpoints and tagged receipts
+
+A model that wrote none of the code read these rules at e2bf0a88. Only the first had a suspected counterexample, and so a script.
+
+| Rule | Verdict |
+| --- | --- |
+| No witnesses while at most 2 are silent or revoked | **A wrong 404**, [now fixed](../bugs/lost-members-stay-active.md#the-survey-gave-a-wrong-404). It still admits evictions that a6acd1e refused: up to 2 evicted members may keep leases, and give receipts and proofs, but no absent vote. |
+| Only missed evictions on the panel cost a witness | No find. The count omits an evicted member that a newcomer outranks, as the rank of a witness does at a6acd1e, and the newcomer's confirmation covers that. After a restart or 254 evictions all count. |
+| A pulled tombstone is no former holder | No find. At a6acd1e a node with a history named it. Rule 3 takes nearby evictions from the tables, and no checkpoint covers one before another complete comparison. |
+| An incomplete member inherits what 3 claims cover | No find. One of 3 claimants is honest, all their records are stored first, and a loss or an exit since the comparison began prevents it. |
+| Tagged receipts | No find, and P1 still needs 5 members. A forwarder that replaces `Verifier` gets tags that the entry node rejects. The X25519 result passes through HKDF with its own domain, and keys of small order are refused. The joint use of one key for Ed25519 and X25519 was not proved here. |
+
+**Not examined.** Members that confirm a survey and then receive heartbeats but no table; real processes; dishonest members in scripts.
