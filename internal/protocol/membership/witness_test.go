@@ -122,7 +122,9 @@ func TestMemberWithAnotherViewIsUnaware(t *testing.T) {
 	other.members = slices.DeleteFunc(slices.Clone(current.members), func(member *identity.Member) bool { return member.Position() == n.certificates[1].Position })
 	for expectedCount, view := range map[int]*View{0: current, 9: other} {
 		actualCount := -1
-		n.processes[11].Go(func() { actualCount = len(service.listOtherUnaware(view, current.GetMember(n.certificates[0].Position))) })
+		n.processes[11].Go(func() {
+			actualCount = len(service.listOtherUnaware(view, current.GetMember(n.certificates[0].Position)))
+		})
 		if n.scheduler.RunFor(3 * time.Second); actualCount != expectedCount {
 			t.Errorf("with %d active members in the view, %d are unaware, expected %d", view.ActiveCount, actualCount, expectedCount)
 		}
