@@ -172,7 +172,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Independent checks of the promises before the first release](decisions/promise-checks.md)
 - [An independent check of the rewritten safety rules](decisions/independent-check.md)
 - [An independent check of the promises at 1c66dc2](decisions/promise-check-1c66dc2.md)
-- [An independent check of the promises, from e6934d51 to 3965e251](decisions/promise-check.md)
+- [An independent check of the promises, from e6934d51 to d488d860](decisions/promise-check.md)
 - [The manual, the installation and users' files, checked as a user](decisions/final-check-user.md)
 - [The first pass of the final check](decisions/final-check-first-pass.md)
 - [An independent check of checkpoints, revocation, recovery and store format 4](decisions/safety-rule-check.md)

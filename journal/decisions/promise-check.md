@@ -1,4 +1,4 @@
-# An independent check of the promises, from e6934d51 to 3965e251
+# An independent check of the promises, from e6934d51 to d488d860
 
 The problem: the project's checker was written beside the code. A model that wrote none of the product listed the promises, recorded them with its own client, and judged the record with its own checker, which parses prune logs and receipts from the documented formats.
 It then read the rules that have changed since a6acd1e, and attacked them with directed faults. All verdicts are model-labelled.
@@ -41,6 +41,7 @@ The faults were kills, clean stops, pauses, two-way and one-way cuts, hung, full
 | 4f0b08b7 | 32 | Spare copies, a rolling upgrade from e6934d51 | 135 | 13,310 | 32,827 | 18,043 | 19,577 | 97% |
 | 97376360 | 32 | Emptied and restored disks, forwarded writes | 94 | 13,938 | 32,468 | 21,629 | 30,400 | 100% |
 | 3965e251 | 1 | Power losses during audits | 407 | 7,168 | 17,462 | 2,978 | 17,566 | 63% |
+| d488d860 | 32 | | 60 | 10,031 | 22,295 | 15,570 | 12,828 | 100% |
 
 Each converged by the first look, 5 s after its last join. 90 audits were cut between their intent and their outcome. In the first run, every unverified deletion came within 3 s of a power loss of all notaries.
 
