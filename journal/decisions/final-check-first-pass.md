@@ -23,6 +23,9 @@ Everything but the benchmarks ran on one 32-core Xeon VM beside other work, at l
 No seed lost a record, deleted early or gave a wrong 404. The accusations came from a notary that lacked space, and the [panic](../bugs/relayed-miss-crashes-a-download.md) from a shared slice.
 The seeds without convergence mostly had a lost member whose grantors were gone, which nobody evicted.
 
+After those fixes, at e2bf0a88, 4,000 of 4,000 default seeds from 8000001 passed, with 82 revocations after an alarm. Of 1,000 aged seeds from 8100001, 49 needed a revocation and 32 an accepted loss of old departures.
+**Aged seed 8100693 did not converge**: a `possible_loss` alarm remained.
+
 | Script that does not pass | Why | Replacement |
 | --- | --- | --- |
 | `power_loss_one_missing.py` | K74 is open | `TestKnownBugRestartWithOneMemberMissing` |
