@@ -80,6 +80,7 @@ func newBenchmarkCommand(name, summary string, addFlags func(flags *pflag.FlagSe
 		if err != nil {
 			return err
 		}
+		options.IsOtherBuild = options.Executable != ""
 		options.Executable, options.Progress, options.Input = cmp.Or(options.Executable, executable), command.ErrOrStderr(), command.InOrStdin()
 		options.Token = strings.TrimSpace(cmp.Or(options.Token, os.Getenv("FENWICK_TOKEN")))
 		benchmark := buildBenchmark()

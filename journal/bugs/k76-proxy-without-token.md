@@ -20,7 +20,8 @@ nginx from 1.29.7 on, and every TCP tunnel, send the same bytes as a local clien
 One `sock_diag` lookup per write takes 8 µs. A closed socket reports user 0, and a lookup without a match returns a listener: both are refused.
 `/proc/net/tcp` would list every socket for each write, and can skip one.
 
-**Cost.** An operator whose node has a user of its own needs a token, `sudo -u fenwick` or `gateway.trust_local_users`. So does everyone on macOS. A devnet sets that option.
+**Cost.** An operator whose node has a user of its own needs a token, `sudo -u fenwick` or `gateway.trust_local_users`. So does everyone on macOS. A devnet sets that option, unless its nodes run another binary on Linux: releases reject the key.
+That alone did not repair `bench --binary`, because they also reject version 3 of the network file. So that binary now creates the devnet itself.
 
 **What remains.** A tunnel, or an unmarked proxy, that runs as the node's user, such as `ssh -R` beside a node that was started by hand. Its requests and its socket equal those of the scripts above, so only a mandatory token ends that.
 `TestProxyOfAnotherUserNeedsAToken` covers the fix, and `TestKnownBugTunnelOfTheNodesUserIsALocalClient` the rest.

@@ -88,7 +88,7 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 		devnetOptions.RingCount, devnetOptions.MaxConnections = 1, computeColdConnectionLimit(options.nodeCount)
 		s.report.Add("max_connections", float64(devnetOptions.MaxConnections))
 	}
-	processes, err := devnet.Up(startContext, devnetOptions)
+	processes, err := s.startDevnet(startContext, devnetOptions)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ const (
 type Options struct {
 	// Executable is the fenwick binary that runs the nodes.
 	Executable string
+	// IsOtherBuild states that Executable may reject the files that this build writes, so it must create the devnet itself.
+	IsOtherBuild bool
 	// Directory is the parent of the run's temporary directory, which is removed at the end unless KeepDirectory is set.
 	Directory     string
 	KeepDirectory bool

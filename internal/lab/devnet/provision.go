@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -100,6 +101,8 @@ func (c *Cluster) installNetworkFile(node *entry) error {
 }
 
 func (m *manifest) buildConfig(node *entry) datadir.Config {
+	// Another binary may be a release that rejects trust_local_users. On Linux, the devnet's own user writes without it.
+	trustsLocalUsers := node.Binary == "" || runtime.GOOS != "linux"
 	return datadir.Config{
 		Capacity: datadir.Size(node.CapacityBytes),
 		Peers: datadir.PeersConfig{
@@ -108,7 +111,7 @@ func (m *manifest) buildConfig(node *entry) datadir.Config {
 			Bootstrap:      node.Bootstrap,
 			MaxConnections: node.MaxConnections,
 		},
-		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: true},
+		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: trustsLocalUsers},
 		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile},
 	}
 }
