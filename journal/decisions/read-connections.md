@@ -39,3 +39,27 @@ Reads repeat up to a sixth of their parts, after 75% of the mean latency. From 1
 That left the p99 of a return at 1,005 ms. So reads from a distant group now also ask 6 holders for a first part together with the size, which saves one round trip.
 It costs 6 more small messages on each such read, and is limited to 16 reads at a time.
 With that, the [returns](full-size-runs.md) on 80 machines were valid.
+
+## Have large reads regressed since a6acd1e?
+
+[The later series on 80 machines](full-size-runs.md#the-series-with-direct-reads) had a read p99 of up to 999 ms before its returns. **Emulation did not reproduce a regression at 100 Mbit/s, and the cause stays unknown.**
+
+Each row is one pair of `bench requests`, each build with its own binary, 25 to 30 MB per node and 4 cores of a busy machine. Cells are a6acd1e; e2bf0a88. Times are in ms.
+
+| Run | Read p99 | Of large reads | Up to 64 KiB | Peer bytes per byte |
+| --- | --- | --- | --- | --- |
+| 16 nodes, 24 reads/s, 40 s | 651; 711 | 868; 1,276 | 199; 259 | 1.028; 1.056 |
+| 48 nodes, 96 reads/s, 30 s | 602; 556 | 857; 841 | 354; 293 | 1.046; 1.037 |
+| 16 nodes, 20 Mbit/s uplinks, 32 reads/s, 35 s, seed 1 | 1,903; 2,667 | 3,010; 3,774 | 364; 502 | 1.071; 1.056 |
+| 16 nodes, 20 Mbit/s uplinks, 32 reads/s, 35 s, seed 2 | 1,069; 1,094 | 2,334; 1,454 | 359; 419 | 1.043; 1.040 |
+| 16 nodes, 20 Mbit/s uplinks, 32 reads/s, 35 s, seed 3 | 1,065; 1,096 | 3,088; 2,473 | 316; 317 | 1.072; 1.063 |
+
+Another benchmark shared the cores for some seconds of the newer build's first run. The pairs with slow uplinks ran at the same time.
+Their p99 rests on about 11 reads, and differs more between seeds than between builds. So the single runs of 1.7 and 2.1 s show no regression, but these pairs do not exclude one either.
+With slow uplinks, small reads were slower in the newer build in seeds 1 and 2, which no control has explained.
+
+On separate machines, 1c66dc2 itself had a baseline of 1,161 ms on one set of VMs and 581 on another. That makes the VMs a candidate, not a proven cause.
+The emulated stores were too small for sorts, and clients' bytes do not cross an emulated link. The simulator's large reads were not compared.
+
+**Next step.** Alternate both builds on the same 80 machines without a return, and record each slow read's entry node and holders: slow VMs would concentrate them.
+For slow uplinks, run 10 minutes per build. The first control is `hedgeDeviationCount` = 4, as in a6acd1e, and the second is to allow every `Ticket.TryRepeat`.
