@@ -55,7 +55,7 @@ Each row is one pair of `bench requests`, each build with its own binary, 25 to 
 | 16 nodes, 20 Mbit/s uplinks, 32 reads/s, 35 s, seed 3 | 1,065; 1,096 | 3,088; 2,473 | 316; 317 | 1.072; 1.063 |
 
 Another benchmark shared the cores for some seconds of the newer build's first run. The pairs with slow uplinks ran at the same time.
-Their p99 rests on about 11 reads, and differs more between seeds than between builds. So the single runs of 1.7 and 2.1 s show no regression, but these pairs do not exclude one either.
+All six runs are void by read latency, and each p99 rests on about 11 reads. The newer build had the higher one in all three pairs, by 40, 2 and 3%, but the lower one for large reads in two. A regression there is neither shown nor excluded.
 With slow uplinks, small reads were slower in the newer build in seeds 1 and 2, which no control has explained.
 
 On separate machines, 1c66dc2 itself had a baseline of 1,161 ms on one set of VMs and 581 on another. That makes the VMs a candidate, not a proven cause.
