@@ -1,6 +1,6 @@
 # The first pass of the final check
 
-It ran before the last changes to the daemon, so it must be repeated. [The check as a user](final-check-user.md) is apart.
+It ran before the last changes to the daemon, so it must be repeated. [The check as a user](final-check-user.md) and [that of the promises](promise-check.md) are apart. The comparison with Garage was not run.
 Everything but the benchmarks ran on one 32-core Xeon VM beside other work, at load averages of 100 to 3,900.
 
 ## Counts
@@ -9,6 +9,7 @@ Everything but the benchmarks ran on one 32-core Xeon VM beside other work, at l
 | --- | --- | --- |
 | Scenarios on 1 ring | e6934d51 | 32 of 32 |
 | Scenarios on 32 rings, which skip the 2 upgrades | e6934d51 | 29 of 30. `damaged-bytes` failed by [a fault of the checker](../bugs/inventory-before-removal.md). |
+| Scenarios on 32 rings again, with the corrected checker | d366892f | 30 of 30 |
 | The soak: 167 processes in all, 45,647 acknowledged writes, 318,168 reads, 361,917 deletions | 01f72368 | P1 to P7 held. 13 writes failed although at most 2 of their group were down. All 286,113 deletions with a reachable notary are verified. |
 | The README's test command on 2 cores | e6934d51 | 22 minutes. **`TestEmulatedBenchmarksCompleteAtTinySizes/return` failed**, because a node exited. All else passed. |
 | The 116 reproduction scripts | 01f72368 | 111 pass; see below. |
