@@ -36,7 +36,7 @@ None was measured alone. The shares are estimates from profiles.
 | The collector's headroom falls over a minute, unless the node is idle | A node collected every 11 s instead of 30: each quiet 5 s reset its headroom. | 2.5% |
 | A view searches an array of prefixes, and a check of a panel looks up no members | Each step of a search read another member's record. | 1.3% |
 | The benchmark samples each status every 12 s, not 4 | **This is the benchmark's own cost, and no gain of the product.** Peaks of surplus are now sampled less often. | 1.2% |
-| Its upload sends batches of 64 consecutive keys | That took 110 s. The copies are still noted, and checked, before the faults. | Only time |
+| Its upload sends batches of 64 consecutive keys | That took 110 s. The copies are still noted, and checked, before the faults. | Time, but **none was gained** |
 | The authority signs the list of founders | A start verified 2,000 signatures. | 0.1 to 0.2 s of CPU per start |
 | The pattern of token names has no bounded repetition | It compiled to 1.5 MB, in every process. | 1.5 MB per node |
 
@@ -45,6 +45,21 @@ None was measured alone. The shares are estimates from profiles.
 | curve25519-voi | It verifies in 48 µs against 85, which is 2.4%. Its last change is from 2023, and every safety rule relies on signatures. |
 | Connections to all 1,000 members | At most 3% in 10 minutes, less the collector's work, for 15 MB. It gains nothing among 40,000. |
 | A second partial round of heartbeats after one silent member, instead of a full one | 0.6 calls a second, by calculation. It changes the timing of leases. |
+
+## Results
+
+Two runs of `fenwick bench churn --idle 0` at 6e462a8, on one such VM. Both were valid. **They miss the target of 20 cores, and the changes gained 1 to 4% instead of the expected 5%**, which is within the difference between two runs.
+
+| Seconds in all | Cores | Read p99; with missing keys, ms | Start: s; CPU-s | Highest surplus | Failed audits | Ordered uploads/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 880 | 20.2 | 26; 49.2 | 35; 871 | 9,495 | 16% | 9,448 |
+| 892 | 20.8 | 28; 49.9 | 33; 770 | 8,245 | 15% | 8,344 |
+
+The load alone took 7.4 to 7.5 cores. The first full run had made 9,263 ordered uploads/s without batches, so the requests were not their limit.
+
+- **The kept headroom first raised `bench members` to 170 MiB**, against a target of 150. Only a heap of up to 64 MiB now keeps it: 133 MiB, in one run. That benchmark still lacks the NAT code's member cache.
+- `bench events` had 10.2, 5.2 and 9.4 CPU-seconds, and 10,178, 6,075 and 10,378 calls, in one run on 6 shared cores.
+- **A run with `--returning 0.9 --repair-delay-bytes 3MB` on 150 nodes gave no verdict.** It was stopped after 700 s, while its final check waited for one deferred range. Whether that was only the repair delay was not examined.
 
 ## What limits the other targets
 
