@@ -84,6 +84,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Where the time of a return goes](decisions/return-timeline.md)
 - [Audits that start, travel and commit together](decisions/grouped-audits.md)
 - [Why join waves were slow at random](decisions/wave-timeline.md)
+- [What the device does in a join wave, and how fast it can](decisions/wave-roofline.md)
 - [Who reads what in a join](decisions/join-reads.md)
 - [Compaction during a join, without holes](decisions/join-without-holes.md)
 - [The disk's part in a join wave](decisions/disk-operations.md)
@@ -125,6 +126,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [An overload that sustained itself](decisions/wide-overload.md)
 - [Clients' requests kept an overload alive](decisions/load-shedding.md)
 - [The full length of the churn benchmark](decisions/full-length-churn.md)
+- [Fewer calls under churn](decisions/churn-calls.md)
 - [Read latency under churn](decisions/churn-read-latency.md)
 - [Uploads that fail under churn](decisions/failed-uploads.md)
 - [Runs of the churn benchmark before the first release](decisions/churn-runs.md)
@@ -175,9 +177,11 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [An independent check of the promises, from e6934d51 to d488d860](decisions/promise-check.md)
 - [The manual, the installation and users' files, checked as a user](decisions/final-check-user.md)
 - [The first pass of the final check](decisions/final-check-first-pass.md)
+- [The final check](decisions/final-check.md)
 - [An independent check of checkpoints, revocation, recovery and store format 4](decisions/safety-rule-check.md)
 - [Whether changed fault tests stayed as strict](decisions/changed-tests.md)
 - [Reviews of changed code, and the tests that cover it](decisions/code-reviews.md)
+- [Splitting the large services by job](decisions/service-split.md)
 - [Using the product from its docs alone](decisions/usage-checks.md)
 
 ## Bugs
@@ -299,6 +303,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The Go client waited for ever on a stalled stream](bugs/client-stream-timeout.md)
 - [The client's timeout ended downloads that were making progress](bugs/client-timeout-ends-slow-downloads.md)
 - [A listener stayed closed after a failed accept](bugs/closed-listener.md)
+- [Open: a compaction drops the key lists that it cannot read](bugs/compaction-drops-key-lists.md)
 - [A restart during a leave made most members step back at once](bugs/concurrent-steps-back.md)
 - [404 after a holder with a damaged copy had vouched for evicted ones](bugs/damaged-holder-vouches-for-evictions.md)
 - [The deadline of a deferred copy restarted when the successor was evicted](bugs/deferral-deadline-restarts.md)
@@ -337,6 +342,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Home nodes stayed on their relays after one failed hole punch](bugs/hole-punch-not-repeated.md)
 - [Punched holes counted as copies](bugs/holes-counted-as-copies.md)
 - [Homes keep relays that accept no new connections](bugs/homes-keep-undialable-relays.md)
+- [A home returned to two undialable relays every 31 s](bugs/reservations-in-lockstep.md)
 - [Hung disks in one group refused uploads to all groups](bugs/hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](bugs/hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](bugs/incomplete-copy-tombstoned.md)
@@ -344,6 +350,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A home with an IPv6 relay had no priority for a slot with IPv4](bugs/ipv6-relay-forfeits-priority.md)
 - [A holder that is cut off from the others fails large uploads on a slow uplink](bugs/isolated-holder-fails-large-uploads.md)
 - [A joiner stayed blocked among members without NAT traversal](bugs/joiner-among-founders-without-nat-traversal.md)
+- [Joiners could not measure a group of 3 with 2 lost members](bugs/joiners-cannot-measure-a-short-group.md)
 - [A joiner completed the absent quorum of 4 evicted lease holders](bugs/joiner-on-a-stale-side.md)
 - [A copy from an earlier leave hid that a node had archived an unfetched file](bugs/kept-copy-hides-an-archived-file.md)
 - [Kept copies of different logs were taken for one](bugs/kept-copy-identity.md)
@@ -366,6 +373,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`fetch --all` passed although a leaver's log had vanished](bugs/lost-kept-log.md)
 - [A loss of just under a third can need a revocation (open)](bugs/lost-members-stay-active.md)
 - [A notary that lacked space removed logs that audits require](bugs/small-notary-removes-recent-logs.md)
+- [A notary missed a member that joined and left between two checkpoints](bugs/notary-misses-a-brief-member.md)
 - [Lost tables were not recovered after a revocation](bugs/lost-table-never-recounts.md)
 - [A keeper replaced a manifest by a smaller one](bugs/manifest-replaced-by-a-smaller-one.md)
 - [A restarted successor did not vote in the keys that it already had](bugs/merged-cells.md)
@@ -450,6 +458,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A full member skipped small records that would fit](bugs/small-records-skipped.md)
 - [Small uploads overload a slow relay](bugs/small-uploads-overload-a-slow-relay.md)
 - [A measured congestion outlasted its cause](bugs/stale-congestion.md)
+- [An overload that starved the disk sustained itself](bugs/starved-disk-ends-leases.md)
 - [A leave or an eviction can race with a step back](bugs/step-back-races-with-departures.md)
 - [Restored members kept stepping back after the quorum was restored](bugs/steps-back-after-the-quorum.md)
 - [A member could publish its certificate without the ring prefixes](bugs/stripped-ring-prefixes.md)

@@ -225,6 +225,7 @@ func addBenchMembersFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	flags.IntVar(&members.DayCount, "days", 365, "the network's age in daily snapshots")
 	flags.Float64Var(&members.ChurnFraction, "churn", 0.05, "fraction of the members that joins or leaves in each hour")
 	flags.DurationVar(&members.Duration, "duration", 5*time.Minute, "real time under churn")
+	flags.BoolVar(&members.UsesNATTraversal, "nat-traversal", false, "turn NAT traversal on, in a network namespace of its own; needs root")
 	return func() bench.Benchmark { return members }
 }
 

@@ -4,4 +4,4 @@
 - **Cause.** A renewal does not probe the relay, and a relay with configured addresses never withdraws them.
 - **Attempts.** Probing at each renewal does not pass the test: a new reservation on the same connection needs no probe. Probing before every request passes the test. It was not adopted, because one late handshake at a saturated relay would then end a working reservation, and that was not measured.
 - **Fix.** The relay knows that its dial-backs fail, and refuses the renewals of homes that have another relay. The home had a working relay after 31 s in 2 of 2 runs. A false alarm costs no home its only relay.
-- **Test.** `TestHomeReplacesRelaysThatAcceptNoConnections`.
+- **Test.** `TestHomeReplacesRelaysThatAcceptNoConnections`. It later showed [a race in this fix](reservations-in-lockstep.md).

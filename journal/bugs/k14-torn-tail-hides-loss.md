@@ -44,6 +44,13 @@ It was not built. A device that drops a write would then leave zeros in place of
 It stays off: it nearly halves the peak rate of a disk at best, to raise an alarm about a record that is fetched again anyway, and a device that drops one synced write can drop both.
 A sync only while the lane is idle would pass the test at no cost to that rate, but would leave the bug on every busy node, so it was not built.
 
+On whole nodes, `bench upload --size 4KiB --clients 128` with 12 nodes on 2 cores and that virtual disk saved 2,332, 2,389 and 2,232 uploads/s without it, and 2,603, 2,284 and 2,067 with it, in alternating runs.
+Those runs are bound by the processors, so they show only that it is free while the disk has time to spare. The cases that the disk bounds were not rerun.
+
+**A pattern in place of the prefilled zeros** escapes the argument above in part. A torn write over a durable pattern leaves the pattern, and never zeros or a short file, so one fsync tells those apart.
+It was designed and not built. A commit that does not fit the 64 KiB prefill still needs the second sync, and so do the lanes and filesystems without a prefill: every large record, and the group commits of a busy node.
+Each seal would also need a sync before it truncates the pattern. A device that drops the write would leave the pattern, and stay hidden.
+
 **Tests.** `TestCompletionWaitsForTheCatalog`, `TestCleanStopCatalogsTheLastUpload` and `TestDamageAfterTheCatalogedEndIsALoss`, each with a mutation. `TestKnownBugTruncationOfTheLastUploadIsNoLoss` is expected to fail. `TestModel` checks that no torn write counts as a loss.
 
 **Cost.** At most one fsync per cell that becomes complete. Concurrent cells share it.

@@ -17,16 +17,24 @@
 ## Without its grantors
 
 - **How it showed.** In 17 of 2,000 aged seeds a lost member stayed active for good, after its grantors had left or had their disks replaced. Since [the fix for retirements](retirement-forgets-replaced-members.md), nobody else was a witness.
-- **Fix.** Up to 200 members, no witness is needed if a survey finds at most 2 silent or revoked members, the subject included. Those are a stale side, which newcomers could already leave behind. With 3, they could support a joiner with a panel of 8.
-- **Still open** for 3 such members, which includes 2 old revocations, and above 200 members.
-- **Tests.** `TestLostMemberIsEvictedWithoutItsGrantors`, `TestEvictionWithoutWitnessesLeavesOnlyAStaleSide`, `TestThirdSilentMemberNeedsWitnesses`.
+- **Tried and removed** (32cb0a7f). Up to 200 members, no witness was needed if a survey found at most 2 silent or revoked members, the subject included. That ended those stalls.
+  But those 2 could keep leases after their eviction, where a6acd1e refused it, and no quorum may get weaker. `TestOnlySilentMemberIsNotEvictedWithALease` shows such a lease holder, and a mutation restores the waiver.
+- **Price.** 6 of 1,000 aged seeds (8100001 on) stall again. In the 5 that were read, the grantors began to leave or to be emptied within a second of the loss.
+  A case of `TestNewcomersEvictALostMemberInAnAgedNetwork`, with 24 newcomers beside 9 grantors, had come to rely on the waiver. It now has 11 newcomers, and the displacement is a case of the expected failure.
+- **At f9a6f465,** 13 of 2,000 aged seeds (9100001 on) fail by this. Each logs "much of its panel was evicted" for the lost member, with at most 1 witness.
+  In 12, most or all other members were asked to leave within 17 s of the loss. In 9101410 their disks were replaced. In the 4 with 2 lost members, leavers also stay `leaving`, because a proof needs 6 of 7.
+- **Displaced grantors** have the evidence, and drop it. They could keep their counts and answer a survey. That was not built: none of those 5 seeds had one left.
+- **No replacement was found** for the other cases. No remaining member has any evidence that separates the loss from a partition which has outlasted 11 evictions and two snapshots.
+  - Entrants could copy the grantors' counts of missed removals. That needs a new request, and comes too late if the grantors go within a heartbeat interval.
+  - A lease on unleased grants could permit only grants, and no votes. But a leased grant would then no longer show that its sender is not evicted, on which the whole induction rests. Not built.
+- **Still open.** `TestKnownBugLostMemberOutlastsItsGrantors`, which also checks that a revocation ends the stall.
 
-### The survey gave a wrong 404
+### The survey of that waiver gave a wrong 404
 
 - **Found by** a model that did not write the rule, in a script. 21 of 56 founders are cut off, but every ping is delivered. 11 lose their leases and are evicted. 5 keep theirs on the grants of those, and give support to 5 of one group.
   The survey found no silent member, so the first 5 were evicted without witnesses, and then the others with them. All 10 kept voting, and a saved record got 404. A first script, with 12 of 28 cut off, did not fail.
 - **Cause.** The argument needs the surveyed members to know of the earlier evictions. A reply to a ping does not show that.
-- **Fix.** A member counts as unaware unless it confirms the collector's digest of the active members. The waiver of hidden grants has had the same survey since a6acd1e, and now has this one; no script was written for that.
+- **Fix.** A member counts as unaware unless it confirms the collector's digest of the active members. The waiver of hidden grants has had the same survey since a6acd1e, and keeps this one; no script was written for that.
 - **Price.** An eviction that needs the survey is retried if 2 members have another view at that moment. That was not measured under heavy churn.
 - **Tests.** `TestPingsAcrossPartitionDoNotSplitTheNetwork`, `TestMemberWithAnotherViewIsUnaware`.
 
@@ -36,8 +44,44 @@
 - **Cause.** Each eviction that the subject had missed cost one witness, wherever in the network it was.
 - **Fix.** A grantor counts only those that rank on the subject's panel. After a restart it has only their number, and counts all.
 - **Test.** `TestOnlyMissedEvictionsOnThePanelCount`.
-- **Still open.** The second run had no alarm at any of its three checks, and all 4 snapshots, but it **failed**:
+- **Not enough.** The second run had no alarm at any of its three checks, and all 4 snapshots, but it **failed**:
   - 7 of 45 evictions took 42 to 139 s. With 3 evictions on the panel they need 13 signers, while a tenth of the members is silent and each entrant must first wait a departure timeout.
   - The checker reported 51 violations of P7. In all 12 that it prints, as in the 12 of the first run, the node was eighth behind a destroyed member that was not evicted yet. P1 to P6 held.
   - One newcomer stayed joining for 249 s, against a limit of 240 and a median of 25. With over 4 silent members it needs every affected one in one round. Above 200 members it may omit a silent subject; allowing that here contradicts `TestActivationNeedsTheAffectedMembersOrAllButFive`, and was not kept.
   - Both runs had 7 cores of a busy machine. The only run that has passed preceded the fix for retirements.
+
+### Confirmations were discarded at each retry
+
+- **Found by** a simulated copy of the scenario, `runHeavyChurn`. It is worse than a delay: some lost members were never evicted.
+- **Cause.** An activation needed all of about 28 affected members, or all but 4 of the network, in one round. With 5 paused and 3 lost at any time, that is rare. The newcomer had by then displaced signers, and abstained. Enough of those block an eviction, and the lost member then blocks their confirmations.
+- **Fix.** A reply counts in later rounds, and a confirmed member is not asked again.
+- **Why it is safe.** A reply says that its sender has saved the record, which stays true. The confirmation must hold for ever after its round, so it never relied on a reply being recent, and a round already evaluates delayed replies against the latest table.
+  The abstention of a lease duration still runs from the last reply. The rest of a reply is bounded as follows:
+  - Its unconfirmed keys and activation only shrink until the replier signs a new record, which invalidates the reply. So does a new record of the newcomer.
+  - Its panel orders concurrent newcomers, by the time at which it was sent. A round with at most 17 active members merges no panels, so its replies are not kept.
+- **Tests.** `TestConfirmationsOfSeveralRoundsAddUp`, `TestRepliesWithoutMergedPanelsCountInOneRound`, `TestHeavyChurnBlocksNoEviction`. The last detected the old rule in only some seeds, so it now also loses a fifth of the requests: the old rule fails 5 of 5 seeds, and the new one passes 10 of 10. The table is without that loss.
+
+| 8 seeds, with 360 lost members and 600 joins | Never evicted | Others over 60 s | Longest eviction | Joining at the end | Longest join |
+| --- | --- | --- | --- | --- | --- |
+| Before | 19 | 20 | 256 s | 48 | 256 s |
+| Replies are kept | 0 | 1 | 72 s | 0 | 166 s |
+| Also, a signer's full departure timeout of silence survives its own pause | 0 | 1 | 79 s | 0 | 131 s |
+| Replies are kept, and an activation may start if all but 4 members have answered a ping within a departure timeout | 0 | 1 | 103 s | 0 | 51 s |
+
+The third row was not kept: it lets a signer vote sooner than in a6acd1e, for no clear gain.
+Nor was the fourth, although it cuts the slowest tenth of joins from over 41 s to about 16. A waiting wave of joiners would activate just after a permanent loss, stay unconfirmed, and could block the evictions for good. That trades a delay for a stall.
+The remaining delay is from signers that were paused for 15 s and then wait 20 s, which is an eighth of all members.
+
+### On real processes
+
+Both runs of `turnover.toml` had a lower priority than other work on 32 busy cores. Neither needed a revocation, and P1 to P6 held.
+
+| Run | Evictions over 40 s, of 45 | Longest join, against a limit of 240 s | P7 with the old check | With the new one |
+| --- | --- | --- | --- | --- |
+| With kept replies | 41, 51, 98 s | 135 s | **6 violations**, all behind the member that took 98 s | Held, with the times of the evictions taken from the logs |
+| At 61e99741, now 2e47ba18 | 46, 53, 63 s | 200 s | Held | Held |
+
+- **The old check was wrong.** It took a destroyed node for gone after 30 scaled minutes, and accused the successor of keys that were not in its range. It noticed a late eviction only if that successor happened to return from a fault. And the protocol evicts nobody while over 3 of the panel cannot sign and some of it has been replaced.
+- **The new check** polls the tables for each eviction. One that is late is a violation by itself, unless too much of the panel was not voting; it is then unjudged, which happened once in each run. A return is judged with the destroyed node as a member until its eviction.
+- **Independent check, by a model: accepted.** It is looser only in that unjudged case.
+- `lose-founders.toml` and 2 minutes of random faults passed with it. `stale-founder.toml` failed P6 and P7 beside those two on 4 cores, where running nodes lost their leases, with no late eviction. Alone on those cores, with the machine still busy, it passed 3 of 3 times, and 2 of 3 at aa26e3ce.

@@ -13,3 +13,4 @@ But the test removes only `membership/`. A notary's network log still names ever
 
 - **Narrowed.** The command reads the latest network log of each running notary, and refuses a ledger that lacks one of its members: `TestRecoverRefusesALedgerThatLacksALoggedMember`. A log has no certificates, so it cannot complete the ledger.
 - **Not built.** Earlier network logs, and the provers in every member's prune log. Both can be gigabytes. They would narrow the trigger further, so the row stays an open bug.
+- **Rejected, by reading.** Provers in the prune logs would not close the row either: a founder that has pruned nothing since the holders joined has no entry that names them.

@@ -22,3 +22,4 @@ The first version measured for ever after all members had begun to leave and can
 **An early false size.** If the other two answers were over 0.5 s later, the first decided, so one member's false size gave the "too small" alarm, until a later measurement had none.
 Without a standard capacity, a piece now needs 2 answers, and the 0.5 s start at the second. With one, the size only plans the steps, and nothing changes.
 The cost is up to 20 s for a piece of which 2 of the 3 asked members are silent. `TestFalseSizesDelayNoJoin` has the honest answers up to 3 s late.
+It also [stalled every join](joiners-cannot-measure-a-short-group.md) while only 3 members were active and 2 of them were lost.

@@ -170,7 +170,7 @@ A review by a model that wrote none of these changes. No scenario changed. The 2
 | `sim/check_convergence.go` | As strict as at a6acd1e in fresh networks | The condition is the same. |
 | `sim/exemption.go`, `aged.go` | Stricter than at e6934d51 in its trigger; **its ceiling is fitted** | The accepted loss needs that condition too, but covers all keys. Its ceiling rose from 2% to 4.5% after the measurement. |
 | `sim/fault_cleanstop.go`, `member.go` | Stricter | Every second clean restart is also a reboot. |
-| `TestForwardedWriteDoesNotWaitForASilentForwarder` | Stricter for small records; **the old input fails** | Its 101 bytes took 20 ms on the direct path, and now 592 ms. That is now `TestKnownBugLargeWriteWaitsForASilentForwarder`. |
+| `TestForwardedWriteDoesNotWaitForASilentForwarder` | Stricter for small records; **the old input fails** | Its 101 bytes took 20 ms on the direct path, and now 592 ms. That became a known issue, and since its [fix](peak.md#three-changes) is `TestForwardedLargeWriteDoesNotWaitForASilentForwarder`, with the same limit. |
 | `TestOutageAfterAnOldDepartureRaisesNoAlarm` | True to its name; **the old input fails** | A loss of only `checkpoints` on all members now needs a revocation: `TestKnownBugLostCheckpointsAfterAnOldEviction`. |
 | `uploadallowance_test.go` | **Had dropped an open bug; mended** | A modified node spreads 12 of 12 allowances by a leave. The test and the row are back. |
 | `seal_test.go` | Same or stricter | The old input of `TestCopiesOfOneCleanStop...` is implied by the new test of snapshots. The cost of the boot marker had no test: `TestKnownBugRebootWithOneMemberMissing`. |
@@ -190,3 +190,24 @@ A review by a model that wrote none of these changes. No scenario changed. The 2
 | `docs/promises.md` | No promise or condition changed | The checker's instructions moved. P3 does not name the reboot beside the crash, which the known issues do. |
 | The other docs | **Six limits were lost; restored** | Three of allowances, one of a recovery, and two conditions of a valid benchmark. Many thresholds are now only in the journal and the code. |
 | `docs/known-issues.md` | Complete, but for one test | Every named test exists, and every `TestKnownBug` has a row. The failure of `turnover.toml` has no expected-to-fail test. |
+
+## From d488d860 on
+
+A review by a model that wrote none of these changes. Up to aa26e3ce, no scenario, `*judge*.go` or `check_*.go` changed. Since a6acd1e, three scenario files were added and none was edited.
+
+| File or test | Verdict | Evidence |
+| --- | --- | --- |
+| P3 in `docs/promises.md` | Stricter on 404; **looser on "unavailable"** | A revocation alone no longer ends a disk's count as a copy. But the text now allows 503 for missing keys after evictions, and in every known stall, so a new row there widens it. The fixed promise allows any explicit error. |
+| The rest of `docs/promises.md` | Same or stricter | P4 needs both groups, and P5 the network logs. P6 excepts spare copies, which are off by default. P1 and P2 are unchanged. |
+| `checker/judge_disks.go`, `judge_operations.go` (9087810e) | As strict as at a6acd1e, but for the bug that it fixes | A receipt or proof needs a later decision, as before. Only a listing may fall between a decision and its outcome's entry. P2 uses the same test, so such a listing no longer makes a known holder. |
+| `exemptOldLoss` | New, so not weaker; **it can hide a false alarm** | It runs only inside a6acd1e's condition for a revocation, and excuses no 404. That condition counts leavers, and its ceiling of 4.5% was fitted. So aged seeds do not show that an old network needs no authority. |
+| `TestEndToEndLinksBoundASharedQueue` | **Weaker** than at its first commit; not in a6acd1e | It measures from 20 s. The controller carries 69% of the capacity from 8 to 20 s, 78% from 12 to 20 s, and 99% after. No test bounds that dip. |
+| `TestLostTableDiscardsCheckpoints` | Same | Blocked comparisons only keep the node from saving new checkpoints. It fails without the discard. |
+| Upgrade tests with a6acd1e's table in place of edc7aa7's; `TestFormatVersion2KeepsItsPossibleHolders` (43ebbc17) | **Looser on alarms, stricter on 404; accepted** | The old input now gives 503 on purpose, and is `TestKnownBugUpgradeWithoutAGenerationRaisesAnAlarm`. A wrong 404 became an assertion. |
+| `TestNewcomersEvictALostMemberInAnAgedNetwork`: 11 newcomers, not 24; `TestLostMemberIsEvictedWithoutItsGrantors` | **Weaker; the old inputs fail, which is stated** | Both relied on the waiver of witnesses, which a6acd1e did not have. `TestKnownBugLostMemberOutlastsItsGrantors` has their cases. |
+| The checker polls for evictions (P7) | **Looser in one case, stricter otherwise; accepted** | A late eviction used to show only if its successor happened to return, as a false accusation. It is now a violation by itself, but unjudged while 4 of the panel do not vote. No limit or seed moved, and P6 gains no time. |
+| `TestHeavyChurnBlocksNoEviction`: 6 waves, not 15, with lost confirmations | Shorter, with a harder fault; accepted | It is new in this release, keeps its limit, and now also requires convergence. |
+| The large write past a silent forwarder, `TestCheckLimiter`, `TestCongestionEndsWithItsCause` | Same or stricter | A known bug became an assertion. The old cases keep their inputs and limits. |
+| `TestProvisionalCopyStopsWithTheSilence` (5d3de0f1) | Stricter; **it depends on its seed** | Only the moment of the resumption changed, and the mutation fails it again. By its author's run, 4 of 40 seeds fail, and 3 did before; one was traced to the set-up. |
+| `TestBlockedRangeHasFiveProversAndSurplus` (ee629a71) | Same | It makes the call that the constructor used to make. |
+| The tests that the two splits and the renamings touched | Same | A comparison of each function's numbers, operators and assertions from aa26e3ce to 5d3de0f1 shows only the rows above, moved helpers, and a dropped constant argument. The 4 removed mutations and 2 further removed tests were of the waiver. |

@@ -46,6 +46,19 @@ With that wave 4 departure timeouts old, as a diagnosis only, 15 of 500 seeds ne
 | A leave waits while under 3 complete members would stay | Not built. It needs a reservation against concurrent leaves in a network of any size, and a liar could block it. |
 | A leaver stays until its groups have resolved it | Not built. In the dumps the cell was undecided while the leavers were present. |
 
+**A newcomer without support** displaced the third checkpoint in aged seed 8100693. 4 of the group had empty disks, and most leases had lapsed. Its copy had 3 claims, but a node without support saves no checkpoint, and it took the cell over all the same. The 2 remaining claims then decided nothing.
+A copy that needs checkpoints now fails until the node has support. That only delays a take-over. `TestStalledCellKeepsItsCheckpointsThroughJoins` has the case. A disk that refuses the checkpoint still does not block a join.
+
+**Transient read errors** drop checkpoints (open). In aged seed 8400069 at a6ed7d08, 3 members could not read the file once, while 4 restarted and 3 joined. A node loads it once per process.
+Resuming the load at each later use did not pass a script, probably because an append for any other cell overwrites the unread rest. Appends would have to wait, for a bounded time because a bad sector lasts. That was not built. `TestKnownBugTransientReadErrorsDropCheckpoints`.
+
+| At a6ed7d08 | Needed the authority | Failed |
+| --- | --- | --- |
+| 2,000 plain seeds from 8300001 | 32 | 0 |
+| 1,000 aged seeds from 8400001 | 45, of which 26 for old departures | That seed, and 4 with a [lost member that stays active](../bugs/lost-members-stay-active.md#without-its-grantors) |
+
+The leavers' class stays open. Each option above either trusts members outside the group, which weakens a proof, or needs a reservation that a panel provides only in a network of under 18.
+
 ## Guards
 
 `TestEveryResolutionHistory` adds copies, unseen holders and displacements to the model of checkpoints.

@@ -110,3 +110,6 @@ The suspicion also applies to containers that get a new `/dev/shm` at each start
 
 **What remains.** The nodes run on other machines, or in containers with their own `/dev/shm`, and return to the first ones, which have not rebooted. Those machines then have exactly the state that a clean restart leaves, in memory too, and K99 demands 404 for that.
 A snapshot of a virtual machine with its memory is the same case. `TestKnownBugReturnToRunningMachinesHidesAStoppedHolder` shows it.
+
+One machine is enough if the run in between leaves the marker in place. With 9 processes, 32 of 32 records got 404 after a run with a read-only `/dev/shm`, and after one of a6acd1e on a backup from before the upgrade.
+A run as another user cannot remove the marker either, which was not tested. No rule of this release can bind an earlier one.

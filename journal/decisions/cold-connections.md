@@ -76,7 +76,7 @@ With that limit, one run on loopback took 0.7 handshakes and 28 ms of CPU time, 
 
 **The price is a paused forwarder.** A large record is not hedged: a hedge after 50 ms would scatter most of them twice, and the first report of progress takes 100 ms. So it waits until the forwarder counts as stalled.
 In the simulator that takes about 600 ms in all, against 20 to 200 on the direct path. It applies above 200 members, and below a round trip of 30 ms.
-`TestForwardedWriteDoesNotWaitForASilentForwarder` had such a record, which was never forwarded. It now has a small one, and checks that it is forwarded.
+`TestForwardedWriteDoesNotWaitForASilentForwarder` had such a record, which was never forwarded. It now has a small one, and checks that it is forwarded. [A ping has since ended that wait](peak.md#three-changes).
 
 ## What is left
 

@@ -158,4 +158,12 @@ The script uses each release's own `devnet`, because a6acd1e refuses the configu
 | `--parent`, 1% changed | | 2.4, 2.1, 2.6 | | 3.2, 3.0, 1.9 |
 | Rerun, 1% changed | | 6.9, 7.2, 7.0 | | 8.0, 8.7, 5.5 |
 
-The first of the six pairs of imports misses the target, with 2.9 times; the others have 3.7 to 4.5. One `bench deposit` of e89adca9 was valid, with 20.5, 12.0, 13.7, 16.7, 2.1 and 8.2 s.
+On 4 cores of a dedicated AMD EPYC VM and its virtual disk, at ba6b1309, while other benchmarks used 8 more cores for a part of each run:
+
+| `import` | `export` | `restore` | `check` | `--parent` | Rerun |
+| --- | --- | --- | --- | --- | --- |
+| 14.07, 11.56, 11.22 | 17.86, 13.64, 13.03 | 12.41, 9.37, 8.79 | 11.89, 10.63, 13.88 | 1.78, 1.17, 1.44 | 7.95, 4.80, 5.92 |
+
+The whole script took 194 to 244 s. The 3 runs of a6acd1e between them, without the last two steps, reached a limit of 420 s, and their output was lost with it. So there is still no ratio on a disk.
+
+The first of the six pairs of imports on 2 cores misses the target, with 2.9 times; the others have 3.7 to 4.5. One `bench deposit` of e89adca9 was valid, with 20.5, 12.0, 13.7, 16.7, 2.1 and 8.2 s.

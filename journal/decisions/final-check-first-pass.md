@@ -1,6 +1,6 @@
 # The first pass of the final check
 
-It ran before the last changes to the daemon, so it must be repeated. [The check as a user](final-check-user.md) and [that of the promises](promise-check.md) are apart. The comparison with Garage was not run.
+It ran before the last changes to the daemon, and was [repeated](final-check.md). [The check as a user](final-check-user.md) and [that of the promises](promise-check.md) are apart. The comparison with Garage was not run.
 Everything but the benchmarks ran on one 32-core Xeon VM beside other work, at load averages of 100 to 3,900.
 
 ## Counts
@@ -32,7 +32,7 @@ After those fixes, at e2bf0a88, 4,000 of 4,000 default seeds from 8000001 passed
 | `power_loss_one_missing.py` | K74 is open | `TestKnownBugRestartWithOneMemberMissing` |
 | `revoke_below_group_size.py`, `two_survivors_never_recover.py` | They revoke lost members without `--accept-loss`. Copies with that flag, and no other change, pass. | `TestFewSurvivorsRecoverAfterARevocation`, `TestMissingKeysAreUnavailableUntilTheLossIsAccepted` |
 | `member_cache_rebuild_cost.py` | It compiles a test into a package that has moved. | `TestMemberCacheRefreshParsesOnlyChanges` |
-| `evicted_founder_skips_join.py` | **Unexplained.** Its setup timed out: the 8 members of one side had not evicted the other 6 after 45 scaled minutes. 4 further runs passed, as did 4 at e6934d51. It keeps no logs. | |
+| `evicted_founder_skips_join.py` | Its setup timed out: the 8 members of one side had not evicted the other 6 after 45 scaled minutes. 4 further runs passed, as did 4 at e6934d51. It keeps no logs; [a stall of one lease](safety-rule-check.md#the-timeout-of-evicted_founder_skips_joinpy) reproduces it. | |
 
 Among the 111, `gocryptfs_cached_proof.py` first lacked gocryptfs, and `history_check.py` its arguments.
 

@@ -101,7 +101,7 @@ Any congestion, here 0.1 ms, disabled the first parts. That rule exists because 
 | `p2p.sendWindow`, `p2p.uploadLimiter` | They keep bytes out of socket buffers, so that heartbeats overtake them. Admission above the transport cannot. |
 | `p2p.inboundBudget`, `gateway.readBudget`, `rpc.localUsage` | Memory limits against peers and clients that ignore credit |
 | `stripe.CongestionMonitor` | It admits nothing. It delays repeated parts, also on relays, which have no admitted request. |
-| `admissionWindow`, `requestWindow`, `ringWindow`, `slotPool`, the audit window, `qos.Governor` | They order background work by urgency, and spend CPU time, not a link or a disk. [congestion.md](congestion.md) has their evidence. Not attempted. |
+| `admissionWindow`, `requestWindow`, `ringWindow`, `slotPool`, `qos.Governor` | They order background work by urgency, and spend CPU time, not a link or a disk. [congestion.md](congestion.md) has their evidence. Not attempted. |
 
 ## A queue that all nodes share
 
@@ -133,7 +133,47 @@ The commit "Try the flow controller's estimator for bulk windows" sizes both win
 | Plus 3 times, as for requests | 0.99; **232** | 0.99; **187** | 0.98; **260** | 0.98; 107 | 7 |
 
 A round trip does not show which direction has the queue. So the estimator either starves a join while the node serves reads, or adds 0.2 s to each round trip of a read.
-It did not get as far as `home`. The other controllers above were not tried: the transport's act on bytes within a message, and the audit window counts seeks on other nodes' disks, with no sample of a delivery.
+It did not get as far as `home`. The other controllers above were not tried, except for the audit window: the transport's act on bytes within a message.
+
+## Audit windows on this estimator
+
+The commit "Try the flow controller's estimator for audit windows" admits audits by `flow.window`, with a target of 4 s: those without a survey, or with `TRIAL_SCOPE=2` all, in place of the pacing by the members' queues.
+The wave is `bench reclaim --nodes 14 --newcomers 7 --paused 0 --hour 2m --records 60000 --read-rate 100 --upload-rate 25 --baseline 2s --seed 1`, in 3 alternating rounds on 4 cores of a busy machine. All runs were void by read latency.
+
+| Window of small audits | Failed audits | Seconds | CPU-s | `TestPrunersOfACellShareReads`, reads per record |
+| --- | --- | --- | --- | --- |
+| **From the node's read speed and the proof lifetime; kept** | 391, 652, 246 | 6.9, 7.6, 8.2 | 24, 25, 24 | Passes: at most 7 |
+| Estimator, initially 32 MiB | 1,468, 1,467, 1,444 | 8.9, 9.2, 11.2 | 28, 29, 37 | **11** |
+| Estimator, initially 256 MiB | 1,401, 1,651, 1,593 | 8.7, 9.5, 8.5 | 27, 30, 26 | Passes |
+
+Small audits must start in one burst, so that their reads are shared. That is before any sample, so only the initial window acts, and no constant suits both a proof lifetime of 60 s and one of 2 s.
+With `hour` = 1h, two pairs on 48 nodes did not separate the kept window from 256 MiB: 8 and 59 failed audits against 21 and 6.
+
+| Large audits, `TestReturn/32 -return.scale 10`, in virtual time | Seconds; audits; failed; queries | Impaired |
+| --- | --- | --- |
+| **Paced by the members' queues; kept** | 70.4; 999; 0; 43,000 | 129.8; 999; 4; 45,300 |
+| Estimator, initially 32 MiB | 70.8; 1,311; 19; 39,400 | 127.6; 1,173; 4; 37,800 |
+| Estimator, initially 256 MiB | 70.4; 1,191; 0; 54,000 | 130.5; 1,157; 4; 53,600 |
+
+Those are equally fast, with 16 to 31% more audits. The survey stays either way, because it chooses the provers and the size of a batch, so the estimator would replace about 5 lines with 100.
+
+## The pacer and the send window, each against none
+
+The flow controller only admits requests, so without these two nothing would take their place. Both stay.
+
+| Measurement | With | Without |
+| --- | --- | --- |
+| `bulk.linkPacer`: the longest queue that a paced request of 2 MB meets on a source's uplink of 100 Mbit/s during a hand-off, ms | 90 | 124 |
+| The same on the receiver's downlink | 103 | 124 |
+| The share of the link in both cases | 0.77 | 0.77 |
+| `p2p.sendWindow`: the median of small reads beside an upload in a circuit of 2 Mbit/s, ms | 508; 506; 511 | 1,940; 1,952; 1,891 |
+| Its throughput, Mbit/s | 1.82 | 1.88 |
+| That median at 20 Mbit/s, ms | 219; 226; 227 | 239; 237; 240 |
+
+The pacer's rows are from `TestPacerShortensTheQueueOfARequest`, which is deterministic, and has no packet loss. The window's are 3 alternating runs on real sockets in the namespaces of `test/nat`:
+two homes behind symmetric NATs, a `tbf` queue of 50 ms on the receiver's downlink, and `operationUpload`. So the window matters only on a slow circuit, as when several share a relay.
+
+`p2p.uploadLimiter` estimates nothing: it enforces the operator's upload limit, also on bytes that no request admits. It was not compared.
 
 ## The known issues
 

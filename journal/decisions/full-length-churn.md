@@ -59,7 +59,7 @@ The load alone took 7.4 to 7.5 cores. The first full run had made 9,263 ordered 
 
 - **The kept headroom first raised `bench members` to 170 MiB**, against a target of 150. Only a heap of up to 64 MiB now keeps it: 133 MiB, in one run. That benchmark still lacks the NAT code's member cache.
 - `bench events` had 10.2, 5.2 and 9.4 CPU-seconds, and 10,178, 6,075 and 10,378 calls, in one run on 6 shared cores.
-- **A run with `--returning 0.9 --repair-delay-bytes 3MB` on 150 nodes gave no verdict.** It was stopped after 700 s, while its final check waited for one deferred range. Whether that was only the repair delay was not examined.
+- **A run with `--returning 0.9 --repair-delay-bytes 3MB` on 150 nodes gave no verdict.** It was stopped after 700 s, while its final check waited for one deferred range. That was [only the repair delay](churn-calls.md#90-returning).
 
 ## What limits the other targets
 
@@ -69,3 +69,17 @@ The load alone took 7.4 to 7.5 cores. The first full run had made 9,263 ordered 
   Ideas left: one goroutine per connection instead of two, and smaller TLS records, because `crypto/tls` never shrinks its input buffer, which averaged 8 kB.
 - **Events.** A join needs 224 audits of 6 challenges, 2 comparisons by the newcomer with 370 neighbours, and 2 records at each of 400 members: about 2,900 calls. Most of the rest are the comparisons of members that stay, and the gossip of the join's steps.
   Those comparisons remain until a member can forget a former holder by a [checkpoint](range-checkpoints.md) alone.
+
+## Runs at f9a6f465
+
+On the VM with 32 cores, in this order. **No full run gave a verdict.** Two had settled, but a time limit of 893 s ended them during the final verification, before they printed any figure.
+
+| `fenwick bench churn` | Result |
+| --- | --- |
+| `--idle 0` | Settled after 852 s; ended by the limit |
+| a6acd1e, `--records 40000 --idle 10s --duration 45s` | Not finished after 300 s, on about 27 cores |
+| `--idle 0` | Settled after 867 s; ended by the limit |
+| `--idle 0` | Void after 364 s, because the disk was full, probably with the files of the previous run. Until then: 18.0 cores, a start in 27 s, read p99 of 21 ms, upload p99 of 487 ms, 83 of 116,104 uploads and 9% of the audits failed |
+| `--records 40000 --idle 40s --duration 45s` | Valid in 248 s: 14.7 cores, and 7.1 after the faults; a start in 30 s; read p99 of 35 ms, and 44 with missing keys; upload p99 of 528 ms, and 15 failed; idle 26.8 MiB and 0.16% of a core; no running member evicted; final reclaim in 11.6 scaled minutes |
+
+Reads of missing keys alone had a p99 of 700 and 824 ms in the last two runs, and 16 and 2 of them failed.

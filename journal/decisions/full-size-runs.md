@@ -113,3 +113,47 @@ Joins read 8.7 to 8.9 bytes per byte freed in the background, against [7.67 unde
 - **A plain return is bound by the returner's link.** The first byte arrives after 1.3 to 2 s, of which 0.8 to 1.5 are the start on a disk of 150 operations a second. The missed records then come at 9 to 9.5 MB/s, from up to 50 sources
   on cold connections, and the last comparisons take 0.8 s after the activation. Even at 11.5 MB/s that is 9.3 s for 80 MB, or 870 MB/s. At 1.1 TB only the link's share remains, which was not measured.
 - **An impaired return is bound by the returner's disk.** It proved 1.79 GB from 1.9 to 14.0 s, at 151 MB/s while a job ran. The rooflines of 12.0 to 12.3 s and a first proof after 1.6 s allow 580 to 625 MB/s.
+
+## The series with an early disk read
+
+**Question.** Are returns among 80 machines valid, and how fast, now that [a holder's seek overlaps a round trip](read-connections.md#changes)? Does the share of reads above 3 MB explain their p99?
+80 emulated machines on 32 cores had a p99 of 544 ms, but with 550 MB each, so their disks were busy for a fraction of a second. Only separate machines can hold 8 GB each.
+The preload keeps seed 7, so that the series compare.
+
+**Answer: all six are valid, and none reaches its rate.** The nodes ran f9a6f465 on new VMs with the same limits, and the generator had 8 cores. The delay and the loss stayed on during each preparation.
+
+| Returner | Missed, MB | First proof, s | Total, s | MB/s; after the first proof | Read p99; up to 64 KiB, ms | Reads above 3 MB: share, %; median, ms | Before the return: p99; that share |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7 | 85 | 3.9 | 14.7 | 544; 738 | 670; 355 | 0.38; 1,020 | 572; 0.50 |
+| 47, `--impaired` | 97 | 3.5 | 15.5 | 508; 658 | 667; 380 | 0.56; 993 | 680; 0.62 |
+| 52 | 90 | 3.8 | 14.8 | 540; 723 | 767; 437 | 0.47; 1,024 | 776; 0.87 |
+| 66, `--impaired` | 92 | 3.4 | 15.8 | 516; 655 | 666; 360 | 0.72; 986 | 583; 0.31 |
+| 20 | 90 | 4.0 | 15.4 | 549; 743 | 682; 324 | 0.45; 1,035 | 568; 0.25 |
+| 72, `--impaired` | 82 | 5.4 | 18.5 | 454; 640 | 728; 371 | 0.61; 1,063 | 594; 0.19 |
+
+The first two returners were started through `devnet start`, whose own time on the cold disk counts: 1.3 s in the second. The others were started directly. For returner 52 the load began only at about the start of its process.
+Six VMs were too slow to keep up with the preload. They had caught up before the first run, and none of them was a returner.
+
+**The rates are lower than in the previous series, mostly by the start.** The first proof came after 3.4 to 5.4 s instead of 1.6 to 2.7. From then on a plain return took 10.8 to 11.4 s, against 10.5 and 10.8 with as many missed bytes, and an impaired one 12.0 to 13.1, against 12.1 to 14.1.
+This time I also emptied the caches of inodes and directories before each start, as a reboot does; the previous series does not record that. One node then started 8 times on its capped disk, in turn:
+
+| Seconds until its first log line | Without cached inodes | With them |
+| --- | --- | --- |
+| f9a6f465 | 1.9, 2.4 | 1.4, 1.4 |
+| aa26e3ce | 2.4, 2.4 | 1.5, 1.5 |
+
+So the start has not become slower, and the inodes of about 300 segments explain 0.5 to 1 s of the difference. The rest is not explained. Fewer, larger segments or a start that opens them later would shorten it; neither was tried.
+
+**That no run is void cannot be credited to the change alone**, because the VMs differ and the builds did not alternate. The median read above 3 MB still takes 1 s, so a run in which they exceed 1% is likely to be void.
+
+### One ring on 2 cores
+
+`return --rings 1 --node-size 600MB --hour 10m --seed 1` should have alternated three times with a6acd1e, but only 2 cores of a busy machine were free. I stopped after three runs, which were all void and say nothing about the disks.
+
+| Build | MB/s | Read p99, ms | Generator's lateness, p99 ms |
+| --- | --- | --- | --- |
+| a6acd1e | 55 | 1,556 | 121 |
+| f9a6f465 | 22; one upload failed | 16,428 | 720 |
+| a6acd1e | 44 | 4,765 | 233 |
+
+The generator was already 92 ms late in the baseline of the second, against 11 and 29. Whether f9a6f465 also suffers more from a lack of CPU is not known.

@@ -37,3 +37,23 @@ The two smaller networks ran side by side with `--idle 60s`, and 1,000 nodes wit
 
 The largest node is now 1.4 to 3.4 MiB above the mean, against 4.4 to 5.5. The means at 200 and 1,000 nodes are about 1 MiB higher than before, for a reason that I did not look for, so one of 200 nodes is still over 20 MiB.
 The run of 200 is void by read p99 in its one second of load, 291 ms, which came after the idle windows and when other tests had begun.
+
+## The floor of a connection
+
+Since a node keeps its connections to all neighbours, it has about 420 among 1,000 nodes. 30 transports in one process, each pair with one connection and one small call, had this per end at 72fe28f8, after collections, in one run:
+
+| Part | kB |
+| --- | --- |
+| `crypto/tls`: two AES-GCM states, the session, its input buffer, and the peer's parsed certificate | 6.7 |
+| The rest of the heap: this package's state 2.2, and libp2p's swarm, peerstore and addresses, and the socket | 5.2 |
+| Two stacks: the reader's, and that of the task in which libp2p's swarm accepts streams | 6.7 |
+| In all | 18.6 |
+
+So 420 connections take at least 7.4 MiB. With the 15 MiB of a node on one ring and the collector's least headroom of 2, the floor is **24.4 MiB, above the target of 24**.
+The measured 36 MiB add input buffers that have grown to a full TLS record, and the larger headroom that makes an event cheap.
+
+| Not built | Why |
+| --- | --- |
+| One goroutine per connection | The swarm starts the second, and closes the connection when it returns. Reading in it would tie each connection to `AcceptStream`, for under 1 MiB. |
+| Shrinking the input buffer | `crypto/tls` has no call for it. Smaller records would cost bulk transfers more system calls. |
+| Closing the connections to neighbours | Under 5% churn each is needed again within minutes. Handshakes were the main cost of an event before. |

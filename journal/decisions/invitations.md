@@ -62,4 +62,17 @@ It ran on 3 cores of a busy AMD EPYC and an ext4 in memory, so a real disk adds 
 Nearly all of that is placement, which depends on the members and not on the ledger. Keeping the planner between
 admissions would save a third, at the price of tracking the table. The whole `join` command took 46-55 ms among 30 local nodes.
 
+With domains, `raiseRepairs` took a quarter of the time among 4 of them, probably in mispredicted branches. 3804a7fe counts the short spans without those, reuses the buffer of the scores, and builds no ring for the identities. The positions are the same.
+Means of 20 admissions at 40,000 members, in ms, on 2 cores:
+
+| Version and machine | 10,000 domains | 10 | 4 |
+| --- | --- | --- | --- |
+| Before; a busy Xeon, ext4 in memory | 71 | 70 | 88 |
+| After; dedicated AMD EPYC, with a disk that a deposit was filling | 150, 138, 75 | 84, 61, 71 | 83, 69, 63 |
+| After; the busy Xeon | 105, 91, 95, 119, 107, 109 | 98, 83, 80, 88, 88, 124 | 86, 79, 81 |
+| Before, alternating on cores that other jobs used | 127, 90, 80 | 78, 149, 73 | 193, 106, 117 |
+| After, in those runs | 72, 155, 212 | 149, 164, 136 | 165, 73, 217 |
+
+No gain shows through that noise, and the limit of 100 ms is not met reliably. Why the first case is the slowest is unknown; on the EPYC its syncs shared the disk with the deposit.
+
 `admit` was as slow as before, until [its ledger was divided](old-member-table.md#the-authoritys-commands). `admit --file` took 46 s for 8,000 keys, against 50 s.

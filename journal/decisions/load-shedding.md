@@ -67,7 +67,7 @@ Each row ran the two builds side by side, once, on 3 cores each of a busy machin
 
 **A second loop remains where the disk is starved too.** In the last case the nodes shared a loop device, whose worker competed with thousands of threads. An fsync took over 20 s, so three quarters of the nodes reported a hung disk.
 Such a node loses its lease and is polled for eviction. After each fsync it gets a lease again and starts a catch-up, which keeps the cores and so the device full. That is my reading of the logs, without a control.
-The original collapse also had a slow disk. Two ideas are left: a node whose own disk hangs starts no eviction, and a catch-up waits until its node's fsyncs are prompt.
+The original collapse also had a slow disk. [A later entry](../bugs/starved-disk-ends-leases.md) has the control and the fix.
 
 ## Rejected
 

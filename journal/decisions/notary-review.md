@@ -70,6 +70,21 @@ The 282,000 were mostly other jobs' use of those cores. On 2 reserved cores of a
 Four times the first row is 480,000 to 525,000, but 8 idle cores were not measured. The library was not adopted: its gain is within the noise, its last change is from 2023, and it would decide which signatures are valid.
 Batch verification uses the cofactor, and so accepts signatures that the format refuses.
 
+### On 8 cores
+
+Signatures were 98 of 150 CPU-seconds, the further readings of each file for the 3 logs 17, and the serial parsing of those logs 3.4. Deletions with batches of 64:
+
+| Version | Cores | Per CPU-second | Per second | MiB |
+| --- | --- | --- | --- | --- |
+| Before | 2 of a busy Xeon | 56,100 | 108,000 | 1,121 |
+| ba6b1309: the next log is parsed ahead, and checkpoints are allocated once | 8 dedicated AMD EPYC, beside a deposit on 4 others | 56,800; 67,600; 65,600 | 418,000; 510,000; 495,000 | 1,632 to 1,830 |
+| The same | 8 threads at low priority on the busy Xeon | 56,100; 55,000; 54,000 | 339,000; 345,000; 385,000 | 1,775 to 1,889 |
+| 8ff87280: a day of 3 logs in one window, and only the first window ahead | The same, at the same times | 61,400; 59,200; 59,100 | 390,000; 392,000; 452,000 | 2,211 to 2,356 |
+| The same | 8 fixed cores of that Xeon, of which other jobs took 2.5 to 3.8 | 58,400; 55,200; 54,800 | 250,000; 229,000; 300,000 | 2,020 to 2,204 |
+
+The first change has no measured gain of its own: the output of its control runs was lost. The second saves 8% of the CPU time and 12 to 15% of the wall time, which would meet the target, but it has not run on dedicated cores. Together they double the memory.
+Tables of multiples for each public key would make a signature about 2.7 times as cheap, by a count of field operations. That needs curve arithmetic of our own in the code that decides validity, and was not built.
+
 ## `fetch --all`
 
 | At 40,000 members | Before | After |

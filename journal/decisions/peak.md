@@ -145,3 +145,89 @@ Each row is one run. Latencies are those of the successes, in steps of 12%, from
 - **The hosts withheld up to half of a VM**, and the refusals that I read in the first run came from one such VM. The read latency is not separated from that, or from the tunnels.
 - An upload costs 4.4 ms with the reads, faults and idle cost. The collapse of the first series is gone, but 64 cores would leave no margin even without tunnels.
 - Left in overload: the inflated round trip makes parts small and dials parallel connections, at 3% of the CPU time and 12% more calls. A resumed node's first write looks like a slow disk, so it can refuse writes for a second.
+
+## Third series: what makes the read p99
+
+56 nodes on 4 cores at the target's rate per node, with forwarded writes and an eighth of them cut off during the run, had a read p99 of 4.4 and 6.0 ms, and an upload p99 of 13 and 16 ms, at 2.3 and 2.0 ms per upload.
+So one machine does not reproduce the 261 ms, and a lost machine is not its cause.
+
+**The question** that only VMs can answer: how much of that latency is the VMs' own, and which setting of the setup causes it? 6 VMs with 250 nodes suffice. A probe times a TCP handshake and `GET /healthz`, which need no peer and no disk.
+
+| 6 VMs, 250 nodes, 3,750 uploads/s; one run each | Nodes; withheld, cores | Upload p50; p99, ms | Read p99, ms | `/healthz` p99, ms |
+| --- | --- | --- | --- | --- |
+| Data on a loop device, as before; 20 s | 12.5; 1.6 | 9; 35 | 18 | 14 |
+| Data on the VM's own disk; 20 s | 14.7; 4.7 | 10; 45 | 26 | 14 |
+| That with `churn`, 40 s | 15.1; 4.1 | 10; 63 | 28 | 16 |
+
+Each VM had the load of the 24 before. So neither that load nor the loop device, which was my guess, makes the latency.
+
+**The remaining question** takes the full size: is it the width of 1,000 nodes, or the hosts, which withheld 13% of the cores then and 3% now? A temporary build logs the steps of each slow read.
+
+### 24 VMs again
+
+| No faults; one run each | Nodes; withheld, cores | Upload p99, ms | Read p99, ms | p99 of a TCP handshake; of `/healthz`, ms |
+| --- | --- | --- | --- | --- |
+| 30 s | 61; 36 | 1,259 | 2,506 | 224; 447 |
+| 60 s, in which one VM had 2.5 of its 8 cores | 56; 30 | Failed: 21,736 got no 201 or 429 | Failed | 200; 316 |
+
+**The hosts make the read p99.** By VM, the p99 of `/healthz` followed the withheld time: 22 ms at 0.3 cores, 224 at 2.7 and 1,995 at 3.8. In the logs of slow reads, even a hedge timer of at most 250 ms fired after 600 to 1,460.
+Each VM is the entry for 4% of the requests, so one starved VM sets the p99. The failures that I read all entered at the starved one, whose nodes took their peers for silent and answered 503. Every acknowledged record was read back.
+
+- A wrong guess: idle polling in the guests. It was off already.
+- A wrong guess: that all stores sort at once. Among 32 nodes the sorts spread over 4 to 10 s, and added at most a quarter to a second's CPU time.
+
+**The remaining question:** does the peak meet its bounds where no VM is starved? A VM needed 5 of its 8 cores, and the worst host gave 2.5, so it takes 48 VMs.
+
+**That was wrong.** The hosts withheld 107 cores of 48 such VMs, up to 5.7 of one. The nodes used 76, `/healthz` had a p99 of 398 ms, and the generators' read p99 was 0.6 to 18 s, in one run of 30 s without faults.
+0.9% of the uploads got 429, none failed otherwise, and all were read back. These hosts cannot answer the question at full size.
+
+**What a third of the size can answer:** the failures and slowest requests during a power loss and under `churn`, and the overload. 8 VMs are the fewest that give each member of a group its own machine.
+
+### Three changes
+
+The runs of this series have them all.
+
+- **A write waits for a member that is catching up.** It gave up after 5 s unless the view was changing. It now retries until its deadline while 1 or 2 members that would complete its quorum answer that they have no lease or are catching up.
+  The delay grows, so 12 s take at most 30 rounds. `TestWriteOutlastsTheCatchUpOfItsFifthMember` gets 503 without it. The cost: a member that stays in that state beside 2 silent ones gives 503 after up to 25 s instead of 5.
+- **A large forwarded write is hedged** if a ping that follows it has no reply after the hedge delay. That took the simulator's case from 592 to 285 ms, because the second forwarder then gave the silent member a part to relay.
+  The hedge now names that member, and the case is under 150 ms. A ping before the write would cost every such upload a round trip, and miss a forwarder that stops in between.
+- **The gateway asks the flow controller before it reads a body**, with the size alone. That also refuses the direct and large writes that bypass the end-to-end window. In `TestCheckAdmissionPredictsOnlyRefusals` it predicts over 90% of the refusals, and no other.
+
+| 32 nodes on 2 busy cores and tmpfs, which carry 1,800 uploads/s; 3,600 offered for 20 s; alternating | Saved per second | 429 after 1 s |
+| --- | --- | --- |
+| aa26e3ce | 1,399; 1,459; 1,728 | 5.6; 1.7; 1.4% |
+| With the changes | 1,582; 1,706; 1,566 | 0.7; 0.3; 0.6% |
+
+The throughputs do not separate the builds. **At 8,000 offered to 56 nodes, which got under 3 cores of an overloaded machine, both collapsed**: to 320 a second before, and 150 after, in the worst 2 s of one run each.
+The generator was catching up, at up to 16,000 requests a second. My guess is that the refusals then took the CPU, and the windows shrank for a delay that their requests had not caused.
+
+### A third of the size
+
+333 nodes on 8 VMs, with `write_path = "forward"`, because nearly all would be connected. Otherwise as [on 120 cores](#120-cores), with 5,000 uploads and 667 reads a second, 100,000 records preloaded, and a timer slack of 4 ms.
+One run each; the first is of e3314d24, and the others of 2e013919. Every acknowledged record was read back. Placement and prune logs were not checked.
+
+| Run | Nodes; withheld, cores | Upload p50; p99; slowest, ms | 503 | Read p99; slowest, ms | Missing keys: p99, ms | Valid |
+| --- | --- | --- | --- | --- | --- | --- |
+| `churn`, 120 s | 18.5; 3.5 | 14; 79; 12,300 | 1,587 | 36; 280 | 1,487; 11 failed | Yes |
+| Power loss at 17 s of 180 | 17.1; 3.9 | 14; 158; 2,200 | 0 | 64; 466 | 383 | Yes |
+
+- **No upload failed whose group had 5 members up throughout.** 1,551 of the 503s named 3 members that the script had stopped. In 36 the third had resumed during the upload, and was not down at its end.
+  Locally, a node that resumes after 24 s refused writes for up to 2 s, as "too many writes waiting for its disk". No upload that started after its resumption got 503.
+- **The power loss** of an eighth of the nodes: in its 5 s the p99 was 89 ms, and the slowest upload took 0.5 s. Their evictions, about 120 s later, took the nodes to 30 cores for 5 s, with a p99 of 398 ms and the slowest upload of 2.2 s. The worst 5 s of reads had a p99 of 158 ms.
+- **A first run of the power loss was void**, with a read p99 of 189 ms and 137 failed uploads. I had restarted the VMs one by one with the same keys, so the new network learned of a stopped newcomer from the old one. Each failure named that member and 2 of the lost VM.
+- A group can have 2 members in one of 8 domains, so the loss leaves some no margin.
+
+With the nodes pinned to 2 cores of each VM:
+
+| Offered per second | Saved per second | 429; of those after 1 s | Successes: p99, ms |
+| --- | --- | --- | --- |
+| 6,000, 15 s; the first run, on cold connections | 5,100 | 12%; 5.5% | 20,000 |
+| 8,000, 15 s | 7,100 in the last 10 s | 6%; 4.6% | 7,100 |
+| 10,000, 15 s | 6,000 | 33%; 4.7% | 15,800 |
+| 14,000, 40 s | 5,800; 6,300 in the last 15 s | 56%; 4.8% | 17,800 |
+
+**The overload misses its target**, with 82% of the best throughput, and 89% once it has settled. No upload failed otherwise.
+
+- The late 429s seem to wait before the handler, behind the process's other work: `/healthz` had a p99 of 1.3 s. A shorter standing queue or a processor for the gateway might help; neither was tried.
+- The first 6 s admit 12 s of queue, which gives the slowest successes.
+- The inflated round trip still makes parts small and dials parallel connections: the entry nodes had 1,000 handshakes a second.

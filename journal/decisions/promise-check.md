@@ -82,3 +82,68 @@ Reading found the first and the registrar's bug.
 - Only read: disputes (the return of the founders may have caused some), both changes to the witnesses of an eviction, the index of distant holders, and the exclusion rule in shared reads.
 - Networks above 40 members, and so collectors and relayed misses; `network recover`; a raised feature level; lying members; lossy links; XFS and btrfs.
 - A disk that tears a block, or whose reads hang.
+
+# The same check on the final code
+
+Another model that wrote none of the product repeated it with that client and checker, from f9a6f465 to e39163f1, the last change to the daemon. The list of promises above still matches the design and the docs, with the rate limits added. All verdicts are model-labelled.
+
+**No promise was broken** in 10 runs, with 110,441 acknowledged writes, 275,224 reads of saved records, 272,627 deletions and 23,913 receipts. The setup was as above, with two runs at a time on 4 cores.
+
+| Commit | Rings | Also | Faults of a node | Acknowledged writes | Reads of saved records | Judged for P2 | Deletions | Groups verified |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| f9a6f465 | 32 | | 96 | 12,913 | 32,790 | 19,755 | 50,159 | 95% |
+| f9a6f465 | 1 | Emptied and restored disks | 100 | 12,917 | 31,408 | 19,526 | 22,058 | 100% |
+| f9a6f465 | 4 | Power losses during audits, forwarded writes | 583 | 6,672 | 19,204 | 2,775 | 17,307 | 32% |
+| f9a6f465 | 32 | Spare copies, a rolling upgrade from aa26e3ce | 134 | 13,396 | 33,330 | 16,687 | 23,088 | 85% |
+| f9a6f465 | 32 | Emptied and restored disks, forwarded writes | 93 | 12,085 | 30,774 | 16,478 | 35,686 | 100% |
+| f9a6f465 | 1 | Power losses during audits | 470 | 6,351 | 17,742 | 3,765 | 18,579 | 52% |
+| 64b7a686 | 32 | A rolling upgrade from f9a6f465 | 112 | 12,632 | 31,291 | 16,839 | 35,324 | 100% |
+| 64b7a686 | 1 | | 113 | 10,364 | 25,085 | 12,595 | 23,456 | 85% |
+| e39163f1 | 32 | | 74 | 11,308 | 26,307 | 16,711 | 27,576 | 100% |
+| e39163f1 | 1 | Emptied and restored disks, forwarded writes | 85 | 11,803 | 27,293 | 17,141 | 19,394 | 100% |
+
+Each converged by the first look, 5 s after its last join. 216 audits were cut between their intent and their outcome. The checker has two new checks:
+
+- **Only a node that has lost its log is accused.**
+- **Verified groups.** The unverified deletions are at most those with all 3 notaries down at some time from 3 s before to 5 s after, plus 1% of the rest. This bounds counts, not single deletions, and omits the runs with lost disks.
+  I chose that window after the first 4 runs. It is narrower than that of `fenwick-check`, which is 10 s before and 20 s after.
+
+It catches all 18 falsifications of a history. A build without the store's fsync violated P1 (3,992 copies), P3 (24 reads), P4 to P7 and the receipts.
+
+## Directed runs at 64b7a686
+
+| Promise | Faults | Result |
+| --- | --- | --- |
+| An invitation admits one node | 48 joins under load. The registrar is killed or loses power as it writes, or at a random moment, and a second applicant then tries the code. | Exactly one each time: 17 had finished, 12 retried, 4 kept the code against the second applicant, and 15 lost it to that one. No serial or position repeats, and all became active. |
+| The same | The registrar's disk is full. | A clear refusal, and the code works afterwards. |
+| Domains | Those joins, in 6 domains; 24 nodes of a devnet | At most 2 of a domain in the groups of 30,000 keys |
+| An allowance of 100 records | 12 stops, kills, full disks or power losses | 100, 100, 100 and 149 accepted; the last may be 175. |
+| Tokens | Kills, stops and power losses | The quota is exact, and a revocation lasts. On a full disk, `token revoke` fails with the cause, and the token stays valid. |
+| Rate limits | A flood without a token, with 2 members down | 96 keys checked, against a burst of 128. 128,600 keys read in 4.5 s, against 130,000. A token's requests all succeeded right after it. |
+| Receipts | All nodes are off. | It verifies, and each of 5 alterations fails. |
+| P3 at an upgrade from a6acd1e or edc7aa7 | Older stores, and the last copies on an evicted member | 503 until it returns |
+| The [directed faults](safety-rule-check.md#a-fourth-check-directed-faults-for-the-rules-that-were-only-read) for safety rules | 8 runs | No wrong answer |
+
+## Not covered
+
+- A rolling upgrade between releases, and a raised feature level: a6acd1e cannot connect to this build, and only level 1 exists. Both upgrades above are between builds of this release.
+- Token quotas in the recorded runs, for the reason above; P2 for the 36 to 86% of each run's reads that had too many nodes down or a gateway down.
+- Networks above 45 members, lying members, lossy links, records above 1 MiB, and filesystems other than ext4.
+
+# Seven more runs, after three later commits
+
+A third model that wrote none of the product ran that client and checker, on d03ccb28 and 2b0c7bc5. **No promise was broken** in 61,820 acknowledged writes, 145,525 reads of saved records and 144,002 deletions. All verdicts are model-labelled.
+The faults lasted 100 to 210 s. Two or three runs at a time shared 4 cores with the [directed faults for those commits](safety-rule-check.md#a-fifth-check-congestion-after-a-partition-and-groups-of-three). Those found a regression in d03ccb28, which 2b0c7bc5 fixes.
+
+| Commit | Rings | Also | Faults of a node | Acknowledged writes | Reads of saved records | Judged for P2 | Deletions | Groups verified |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d03ccb28 | 32 | | 95 | 12,274 | 28,990 | 17,722 | 26,716 | 98% |
+| d03ccb28 | 1 | Emptied and restored disks, forwarded writes | 96 | 10,975 | 26,749 | 11,170 | 41,524 | 94% |
+| d03ccb28 | 4 | Power losses during audits, forwarded writes | 346 | 6,026 | 16,204 | 3,685 | 12,264 | 44% |
+| d03ccb28 | 32 | Spare copies, a rolling upgrade from e39163f1 | 99 | 10,972 | 25,582 | 13,486 | 9,637 | 100% |
+| 2b0c7bc5 | 32 | | 59 | 8,057 | 17,577 | 11,292 | 16,435 | 100% |
+| 2b0c7bc5 | 1 | Emptied and restored disks, forwarded writes | 41 | 8,460 | 18,387 | 9,700 | 24,805 | 100% |
+| 2b0c7bc5 | 4 | Power losses during audits | 325 | 5,056 | 12,036 | 1,403 | 12,621 | 48% |
+
+Each converged by the first look, 5 s after its last join. The audits accused only nodes that had lost their logs. 5 writes got the documented 500, from gateways with failed disks.
+The limits of the previous check apply, and the checker's controls were not repeated.

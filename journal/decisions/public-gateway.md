@@ -44,3 +44,17 @@ Skipping an invalid line would lift a rule that an edit has damaged, and keeping
 
 The page takes each key from the gateway: `crypto.subtle` is missing over plain HTTP, and the same gateway serves the script.
 The file is wrapped in a directory, so its name is part of the link and of the receipt. A full check of 1 GB would take 8 minutes at the rate without a token, hence the sample of 64 blocks, which the page names as one.
+
+## Rates of batches, receipts and CAR files
+
+Only checks without a token had a rate limit. The other new routes were bounded by memory alone, so one client could keep those budgets full.
+
+| Option | Verdict |
+| --- | --- |
+| A total for each route | Rejected. The flow controller already finds what the network carries, and many addresses could use up a total. |
+| A limit for the operator too | Rejected. That caller can stop the node anyway, and a nightly deposit should take all that the machine has. |
+| **A token bucket for each named token or address, by kind of work** | Chosen. It is the limiter of the checks, with the kind as a parameter. |
+
+The rates are chosen, not derived. 20,000 keys/s is above the 12,000 to 19,000 that `import` and `restore` reached on 2 cores, so a depositor keeps the speed of the batches.
+A receipt costs 5 to 7 signatures and reads of a device, and gets a tenth of that. An upload with a receipt is charged before its write, so that a refusal uses no quota.
+`TestRoutesLimitTheRateOfEachClient` covers each route.

@@ -42,7 +42,7 @@ With that, the [returns](full-size-runs.md) on 80 machines were valid.
 
 ## Have large reads regressed since a6acd1e?
 
-[The later series on 80 machines](full-size-runs.md#the-series-with-direct-reads) had a read p99 of up to 999 ms before its returns. **Emulation did not reproduce a regression at 100 Mbit/s, and the cause stays unknown.**
+[The later series on 80 machines](full-size-runs.md#the-series-with-direct-reads) had a read p99 of up to 999 ms before its returns. **Emulation did not reproduce a regression at 100 Mbit/s.** The [next section](#where-the-slowest-reads-spend-their-time) has a likely cause.
 
 Each row is one pair of `bench requests`, each build with its own binary, 25 to 30 MB per node and 4 cores of a busy machine. Cells are a6acd1e; e2bf0a88. Times are in ms.
 
@@ -61,5 +61,49 @@ With slow uplinks, small reads were slower in the newer build in seeds 1 and 2, 
 On separate machines, 1c66dc2 itself had a baseline of 1,161 ms on one set of VMs and 581 on another. That makes the VMs a candidate, not a proven cause.
 The emulated stores were too small for sorts, and clients' bytes do not cross an emulated link. The simulator's large reads were not compared.
 
-**Next step.** Alternate both builds on the same 80 machines without a return, and record each slow read's entry node and holders: slow VMs would concentrate them.
-For slow uplinks, run 10 minutes per build. The first control is `hedgeDeviationCount` = 4, as in a6acd1e, and the second is to allow every `Ticket.TryRepeat`.
+## Where the slowest reads spend their time
+
+A temporary build logged each part with its connection, each disk read of a holder, and each client's latency. Times are in ms.
+
+**The bound of 1 s is about the time of a read above 3 MB, and such reads are about 0.5% of all.** Their share varies with the popularity of a few records, and by chance among 1,600 reads. Near 1%, the p99 jumps from the time of a 2 MB record to theirs.
+In [six later baselines](full-size-runs.md#the-series-with-an-early-disk-read), shares of 0.19 to 0.50% gave 568 to 594 ms, 0.62% gave 680, and 0.87% gave 776. That may explain the earlier void runs, which did not record the share.
+
+**Wrong guess: seed 7 always makes that share 0.95%.** Its 14th record has 3.27 MB, and I took that for the 14th most popular. But the ranks follow the order in which several workers finish deriving the keys, in which a large record falls behind. The measured shares average 0.5%.
+
+| Records above 2.5 MB, among 80 emulated machines on 32 cores | Median | Roofline for 4 MiB |
+| --- | --- | --- |
+| The size | 82 | 80 |
+| The parts | 500 | 80 and 350 |
+| To the client, after the hash is verified | 360, by difference | 355 |
+| In all | 940 | 865 |
+
+So such a read is within 10% of what two transfers in a row allow, and only sending unverified bytes would halve it. In 284 further reads of over 2.5 MB, the last part came 95 ms after the link's limit, and 50 of those were the last three parts, which wait for the repair of a loss.
+**With 20 Mbit/s uplinks the bound of 1 s is below the roofline**: the p99 record of 2.1 MB takes 80, 260 and 890 ms. I therefore did not run the two controls for `hedgeDeviationCount` and `Ticket.TryRepeat`, which affect only the first 80.
+
+| Suspect | Evidence | Share |
+| --- | --- | --- |
+| Handshakes and slow start | p99 in the first, second and third 10 s after a restart of 80 nodes: 806, 586, 530; up to 64 KiB 489, 339, 310. Of the parts, 32, 7 and 5% took the main connection, where the fifth in a queue needs 228 instead of 89. | Large for 10 s, which the warm-up covers. **Not for a network that is always cold.** |
+| Queueing behind proofs | With every disk reading proofs all the time, a holder's read takes 49 at the median and 101 at the 90th percentile. The capped virtual disks serve requests in bursts every 100 ms. | Up to 100 per read |
+| Loss recovery | A lost last segment or request costs 300. A record of up to 96 KiB has one holder, and a second was asked only after 4 round trips. | Decides the p99 up to 64 KiB |
+| Seeks | 10 at the median, and 36 at the p99 of those above 5 | Small |
+
+### Changes
+
+Each read drew its variant at random. Cells are the time in the entry node for records of 26 to 64 KiB: median, 90th and 99th percentile, of 250 to 580 reads.
+
+| | 20 machines, 60 seeks/s | 14 machines that read proofs all the time | 80 machines |
+| --- | --- | --- | --- |
+| Before | 191, 249, 465 | 234, 345, 399 | 176, 253, 474 |
+| The holder that reports the size reads the first block meanwhile | 170, 248, 407 | | |
+| A second holder after 1.75 round trips instead of 4 | 193, 254, 425 | | |
+| **Both** | 170, 231, 345 | 172, 246, 310 | 169, 246, 401 |
+| Both, and each holder prefetches the whole record; for the other half of the keys | | 176, 268, 398 | 168, 189, 275 |
+
+The last row cannot differ from the one above it at these sizes, so it shows the noise. Neither change repeats more parts: 1.00 per needed part.
+
+| Tried and dropped | Result |
+| --- | --- |
+| Each holder prefetches the whole record, so that a repeated part needs no second seek | Above 1.2 MB on busy disks, 522 and 678 against 431 and 716, in 26 and 19 reads |
+| Parts paced at 11.5 or 13 MB/s instead of 10.5 | Above 2.5 MB, medians of 583 and 570 against 580, in 74 to 105 reads each |
+| The stream of a proof pauses for clients' reads, as it does for uploads | In `BenchmarkProofsOnHardDisk/reads` a read took 37 to 40 ms instead of 51 to 62, but proofs fell from 130 to 125 MB/s, and from 10 to 7.3 MB per seek. An impaired return is bound by that rate. |
+| The first and the third of these, for records above 2.5 MB only | On busy disks the medians were 681 to 697 against 738, in 25 to 70 reads each. The host was overloaded, so that is within the noise. |

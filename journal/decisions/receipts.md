@@ -37,6 +37,18 @@ For small records the receipt costs twice the upload. By calculation that is Ed2
 A record that nobody has gets its error after 3.1 s, the time for which the entry node retries.
 A signature verified with `openssl pkeyutl` on a message that a script built from the specification.
 
+## Uploads that ask for none
+
+Their only added step is a test for an empty query. `bench upload --interface http --no-scenarios --clients 128 --duration 8s` ran with 12 nodes on 2 cores of a busy Xeon and ext4 in memory. CPU time of all nodes per upload, in alternating runs:
+
+| Size | a6acd1e | ba6b1309 |
+| --- | --- | --- |
+| 1 KiB, µs | 607, 587, 542 | 624, 631, 577 |
+| 4 KiB, µs | 698, 684, 664 | 747, 709, 757 |
+| 256 KiB, ms | 10.1, 9.4, 10.0 | 10.6, 9.8, 9.9 |
+
+So an upload costs 1 to 9% more by the medians. That covers every change since a6acd1e, and was not attributed to any.
+
 ## Not covered
 
 The verifier cannot tell whether the signers were the close group. The notaries' network logs could show that, as they do for deletions.

@@ -61,6 +61,25 @@ It matters where the returner's disk is the limit: on [80 machines](full-size-ru
 | A prover adds the surveys that it has just answered to its delay, so that the pruners of one step do not all choose the returner | `TestReturn` went from 45.5, 7.64 and 13.4 s to 45.2, 7.56 and 13.1. On 80 machines the last proof came 0.2 s after the activation instead of 0.7, but the clock waits 0.8 s for the returner's comparisons anyway. |
 | The download window grows by 25% per round trip while the link has no queue and under 80% of its rate | On 80 machines it reached 150 parts after 3 s instead of 100 after 5, and the mean rate stayed at 9 to 9.5 MB/s. Single parts then took up to 4 s instead of 2, probably after losses. |
 
+## The start and the end of a copy
+
+On 80 machines a returner's link carried 6 MB/s for the first 1.5 s, and almost nothing for the last 0.6. To measure changes of those, a temporary build let 12 newcomers join 21 emulated machines one after the other, with a returner's order of pieces and 40 to 72 MB each.
+Cells are the seconds lost against 11.3 MB/s, for each of 4 joins. The host was overloaded during the first and third joins of the first row.
+
+| Each adds to the previous | In the first 20 MB | In the last 5 MB |
+| --- | --- | --- |
+| Before | 0.88, 0.16, 1.22, 0.26 | 0.11, 0.05, 0.37, 0.33 |
+| A batch gets a further holder while it lacks 2 windows, not 6 | 0.12, 0.21, 0.14, 0.36 | 0.20, 0.20, 0.19, 0.14 |
+| The node's window starts at 64 parts, not 40 | 0.06, 0.12, 0.07, 0.05 | 0.02, 0.52, 0.12, 0.15 |
+
+**Both were dropped.** The first shows no gain. The second gains about 0.15 s, which is 1% of a return, and would put 2 MB into the queue of any slower downlink.
+The fixed costs are elsewhere: 1.1 s until the first byte, and 1.3 to 2.7 s from the activation until the last surplus is freed. The first 0.6 s of those are round trips for the confirmation and the comparisons.
+
+In an earlier run the host was so overloaded that the emulated switch delayed every packet. One newcomer's window was at 6 parts after two minutes, and its join had not ended: a window that follows the delay yields to any queue, and grows by only 3% per round trip.
+
+**The wave of 16 was not traced.** Its newcomers' ranges differ by under 2% from their mean. By arithmetic, the sizes of 3,100 records make the largest share about 6% larger, and the start and the end take 5% of the time.
+That allows about 0.89, against the measured 0.77 to 0.81.
+
 ## Against a6acd1e
 
 Three alternating runs on a dedicated VM with 32 cores. The four workloads ran at the same time on separate cores, with the same benchmark program, `--seed 1 --baseline 3s`, and images in memory. Bold runs are void by read latency.

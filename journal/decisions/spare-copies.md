@@ -48,3 +48,8 @@ The fewest live copies were 2 in each. In the shorter runs with pauses and 25 Mb
 The model counts a stale spare as a copy, so records that were uploaded since the displacement have less protection than shown.
 
 `TestFaultsAmongSpareCopies` passed with 200 seeds. Of 12 real processes with a limit of 2 MB, one that newcomers displaced kept exactly that and pruned the rest. The saving in traffic was not measured with processes.
+
+## Four seeds on slow uplinks
+
+`fenwick sim --nodes 2000 --paused 0.05 --uplink 25 --spare-bytes 200GB` gave 12.7, 12.1, 12.1 and 11.8 Mbit/s with seeds 1 to 4, and 80, 60, 64 and 63 keys per million under 5 copies.
+So 14 Mbit/s is met, and **60 per million only in one seed**. Seed 1 has 50 without pauses, and 45 with pauses and 300 GB. A rerun of the rows with `--paused 0.05` gave the published figures.

@@ -1,29 +1,29 @@
 package mutation
 
 func init() {
-	const writes = "protocol/replication/writebatch.go"
+	const writes, receipts = "protocol/coordinator/writebatch.go", "protocol/replica/write.go"
 	registerMutations("batch", []mutation{
 		{"4 receipts save a batch", detectByTest("testing/sim", "TestBatchNeedsWriteQuorum/4 receipts"), []edit{
 			{writes, "len(w.replicas) >= w.requiredCount", "len(w.replicas) >= w.requiredCount-1"},
 			{writes, "len(w.replicas)+w.pendingCount+len(w.unasked) >= w.requiredCount", "true"},
 		}},
-		{"no standing check in a batch", detectByTest("testing/sim", "TestVotePreconditions/lease"), []edit{
-			{writes, "statuses[index] = s.decideReceipt(entry.Key, header.Groups[index])", "_ = entry"},
+		{"no lease check in a batch", detectByTest("testing/sim", "TestVotePreconditions/lease"), []edit{
+			{receipts, "statuses[index] = s.decideReceipt(entry.Key, header.Groups[index])", "_ = entry"},
 		}},
 		{"no hash check in a batch", detectByTest("testing/sim", "TestBatchReceiptNeedsMatchingCopy"), []edit{
-			{writes, "return item.Key == entry.Key", "return true"},
+			{receipts, "return item.Key == entry.Key", "return true"},
 		}},
 		{"confirmation without a copy", detectByTest("testing/sim", "TestBatchReceiptNeedsMatchingCopy"), []edit{
-			{writes, "[]wire.Status{wire.StatusNotHeld}", "[]wire.Status{wire.StatusOK}"},
+			{receipts, "[]wire.Status{wire.StatusNotHeld}", "[]wire.Status{wire.StatusOK}"},
 		}},
 		{"confirmation from a failed disk", detectByTest("testing/sim", "TestVoteNeedsWorkingDevice/confirmation"), []edit{
-			{writes, "diskCheck.Finish() != nil", "diskCheck.Finish() != nil && false"},
+			{receipts, "diskCheck.Finish() != nil", "diskCheck.Finish() != nil && false"},
 		}},
 		{"confirmation cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner confirms its copy"), []edit{
-			{writes, "s.CancelAudits(keys...)\n\ts.Store.ReadChunks(", "s.Store.ReadChunks("},
+			{receipts, "s.CancelAudits(keys...)\n\ts.Store.ReadChunks(", "s.Store.ReadChunks("},
 		}},
 		{"no hash check of a batched read", detectByTest("testing/sim", "TestBatchReadRepeatsWhatAHolderAltersOrOmits"), []edit{
-			{"protocol/replication/readbatch.go", "record.ComputeKey(data) == entry.Key", "true"},
+			{"protocol/coordinator/readbatch.go", "record.ComputeKey(data) == entry.Key", "true"},
 		}},
 	})
 }

@@ -23,10 +23,10 @@ func init() {
 			{"rules/voting/verdict.go", "s.IsNearbyCovered && ", ""},
 		}},
 		{"evicted newcomer is no former holder", detectByTest("protocol/membership", "TestEvictedNewcomerIsNotCoverableBeforeAComparison"), []edit{
-			{"protocol/membership/ledger.go", "s.addFormerHolder(ledger, getTenure(member), departure.keys)", ""},
+			{"protocol/membership/ledger.go", "u.addFormerHolder(ledger, membertable.GetTenure(member), departure.Keys)", ""},
 		}},
 		{"displaced member is no former holder", detectByTest("testing/sim", "TestDisplacedMemberIsReportedAcrossARestart"), []edit{
-			{"protocol/membership/ledger.go", "s.addFormerHolder(ledger, exit.Tenure, exit.Keys)", "_ = exit"},
+			{"protocol/membership/ledger.go", "u.addFormerHolder(ledger, exit.Tenure, exit.Keys)", "_ = exit"},
 		}},
 		{"source with an unknown unfetchable key counts", detectByTest("testing/sim", "TestSourcesWithAnUnfetchableKeyDoNotCompleteACell"), []edit{
 			{"protocol/replication/reconcile.go", "source.Report.MarkLostRecord()", ""},
@@ -47,12 +47,12 @@ func init() {
 			{"protocol/replication/summary.go", "answer.Agrees = isSameGroup", "answer.Agrees = (isSameGroup || true)"},
 		}},
 		{"summary agrees before the first lease", detectByTest("testing/sim", "TestSummaryReportsSourceState/no first lease"), []edit{
-			{"protocol/replication/summary.go", "standing.LeasedAt != 0", "true"},
+			{"protocol/replication/summary.go", "localState.LeasedAt != 0", "true"},
 		}},
 		// The simulator switches tasks only at blocking calls, so the wait stands for a preemption between the two reads.
 		{"summary reads the index before the view", detectByTest("testing/sim", "TestSummaryInNewViewIncludesOldReceipts"), []edit{
 			{"protocol/replication/summary.go", "answer.Parts = s.summarizer.summarizeParts(query)", "answer.Parts = parts"},
-			{"protocol/replication/summary.go", "standing, report := s.buildReport", "parts := s.summarizer.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nstanding, report := s.buildReport"},
+			{"protocol/replication/summary.go", "localState, report := s.buildReport", "parts := s.summarizer.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nlocalState, report := s.buildReport"},
 		}},
 		{"regained range stays complete", detectByTest("testing/sim", "TestRegainedRangeIsReconciledAgain"), []edit{
 			{"rules/voting/ledger.go", "l.applyEvent(&l.spans, previous.Subtract(responsibility), EventExit)", ""},
@@ -67,7 +67,7 @@ func init() {
 			{"rules/voting/ledger.go", "case !hasLease || ", "case "},
 		}},
 		{"member that outlives an eviction is trusted", detectByTest("testing/sim", "TestSummaryReportsSourceState/signed eviction"), []edit{
-			{"protocol/membership/lease.go", "s.changeLedger(s.addUnknownSuccessors)", ""},
+			{"protocol/membership/lease.go", "l.publisher.changeLedger(l.addUnknownSuccessors)", ""},
 		}},
 	})
 }

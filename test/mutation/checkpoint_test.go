@@ -11,7 +11,7 @@ func init() {
 		{"it covers an unresolved holder", byModel, []edit{{rules, "l.isFormerHolder(tenure.Position, cell)", "false"}}},
 		{"it covers an unseen holder", byResolution, []edit{{rules, "l.applyEvent(&l.resolved, record.RangeSet{record.FullRange}, EventInterrupt)", ""}}},
 		{"a pulled eviction is not unseen", detectByTest("protocol/membership", "TestPulledEvictionNeedsAnotherComparison"), []edit{
-			{"protocol/membership/merge.go", "s.unseenVersion = s.tableVersion + 1", ""},
+			{"protocol/membership/publish.go", "b.unseenVersion = b.tableVersion + 1", ""},
 		}},
 		{"pruned keys stay resolved", byResolution, []edit{{rules, "l.applyEvent(&l.resolved, previous.Subtract(retained), EventExit)", ""}}},
 		{"an incomplete comparison resolves keys", byLedger, []edit{
@@ -21,6 +21,9 @@ func init() {
 			{"rules/voting/ledger.go", "l.applyEvent(&l.resolved, keys, EventInterrupt)", ""},
 		}},
 		{"keys stay resolved across a restart", byLedger, []edit{{"rules/voting/saved.go", "update(saved.History,", "update(l.previouslyComplete,"}}},
+		{"an upgrade believes a history without a store generation", bySim("TestUpgradeWithOlderStoresHidesNoEvictedHolder"), []edit{
+			{"protocol/membership/statefile/state.go", "state.Ledger.History.Add(state.Established...), nil", "nil, state.Established"},
+		}},
 		{"an upgrade creates none", bySim("TestUpgradeAfterASettledEvictionRaisesNoAlarm"), []edit{{creator, "s.creator.isImporting = true", ""}}},
 		{"a fingerprint replaces a list", detectByTest("storage/checkpointlog", "TestFingerprintReplacesNoList"), []edit{
 			{"storage/checkpointlog/log.go", " && (next.hasList() || !entries[index].hasList())", ""},
@@ -29,7 +32,7 @@ func init() {
 			{"protocol/replication/join.go", "j.service.Checkpoints.SaveCheckpoints(j.copied.Subtract(self.Reach))", ""},
 		}},
 		{"a copy precedes the tombstones", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/take-overs"), []edit{
-			{"protocol/replication/join.go", " && !standing.IsAwaitingTombstones", ""},
+			{"protocol/replication/join.go", " && !localState.IsAwaitingTombstones", ""},
 		}},
 		{"an emptied node is synchronized without one", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/disks replaced in turn"), []edit{
 			{"protocol/checkpoint/service.go", "s.isRestoring.Store(true)", ""},
@@ -37,10 +40,13 @@ func init() {
 		{"an incomplete member inherits none", bySim("TestStalledCellKeepsItsCheckpointsThroughJoins"), []edit{
 			{"protocol/replication/coverage.go", "len(c.claims) > 0 && c.fetcher", "len(c.claims) < 0 && c.fetcher"},
 		}},
+		{"a newcomer without support displaces a checkpoint", bySim("TestStalledCellKeepsItsCheckpointsThroughJoins/newcomers without support"), []edit{
+			{"protocol/replication/coverage.go", "if c.isCopy && !c.service", "if false && !c.service"},
+		}},
 		{"a full member inherits one", bySim("TestFullMemberInheritsNoCheckpoint"), []edit{{"protocol/replication/coverage.go", " && c.fetcher.hasEveryRecord()", ""}}},
 		{"inheritance outlasts a loss", detectByTest("rules/voting", "TestInheritanceNeedsEveryFetchedRecord"), []edit{{rules, " && status.since <= epoch", ""}}},
 		{"a clean stop saves none", bySim("TestCleanStopSavesTheDueCheckpoints"), []edit{
-			{"server/node/stop.go", "n.checkpoints.SaveCheckpoints(n.membership.GetStanding().Retained)", ""},
+			{"server/node/stop.go", "n.checkpoints.SaveCheckpoints(n.membership.GetLocalState().Retained)", ""},
 		}},
 		{"the store need not have its keys", byModel, []edit{{rules, "return len(listed) == 0", "return true"}}},
 		{"claims from outside the group count", byModel, []edit{{rules, "!s.Group.Contains(source.Position)", "false"}}},
@@ -60,7 +66,7 @@ func init() {
 		{"an unfetchable key is left out", byCreator, []edit{{creator, " || c.replicator.HasUnfetchableKey(cell)", ""}}},
 		{"a node without a lease creates one", byCreator, []edit{{creator, "!c.mayCreate(before) || ", ""}}},
 		{"a claim outlasts a change of the group", bySim("TestCheckpointIsNotReportedAcrossAChangeOfTheGroup"), []edit{
-			{"protocol/replication/coverage.go", "s.Membership.GetStanding().Ledger.GetEpoch() != before.Ledger.GetEpoch()", "false"},
+			{"protocol/replication/coverage.go", "s.Membership.GetLocalState().Ledger.GetEpoch() != before.Ledger.GetEpoch()", "false"},
 		}},
 		{"a claim counts without its records", bySim("TestCheckpointCountsOnlyWithTheRecordsOfItsMember"), []edit{
 			{"protocol/replication/coverage.go", "c.coverMember(reply.Peer, verified.Summary, verified.DiskEpoch)", "true"},

@@ -10,16 +10,31 @@ func init() {
 			{"protocol/membership/service.go", " Unconfirmed: saved.Unconfirmed,", ""},
 		}},
 		{"confirmation is not saved", detectByTest("testing/sim", "TestConfirmationIsDurable"), []edit{
-			{"protocol/membership/gossip.go", "s.state.saveChanges()", "error(nil)"},
+			{"protocol/membership/exchange.go", "e.state.saveChanges()", "error(nil)"},
 		}},
 		{"grant before the confirmation", detectByTest("testing/sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"protocol/membership/lease.go", " && !standing.IsActivationUnconfirmed", ""},
+			{"protocol/membership/grantor.go", " && !localState.IsActivationUnconfirmed", ""},
 		}},
 		{"eviction vote before the confirmation", detectByTest("testing/sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"protocol/membership/eviction.go", "standing.IsActivationUnconfirmed || ", ""},
+			{"protocol/membership/evictionvote.go", "localState.IsActivationUnconfirmed || ", ""},
 		}},
 		{"eviction vote just after the confirmation", detectByTest("testing/sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
-			{"protocol/membership/eviction.go", " || now < s.confirmation.abstainingUntil", ""},
+			{"protocol/membership/evictionvote.go", " || now < v.confirmation.abstainingUntil", ""},
+		}},
+		{"a retry discards the confirmations", detectByTest("protocol/membership", "TestConfirmationsOfSeveralRoundsAddUp"), []edit{
+			{"protocol/membership/confirmation.go", "if r == nil || ", "if true || "},
+		}},
+		{"retries block evictions", detectByTest("testing/sim", "TestHeavyChurnBlocksNoEviction"), []edit{
+			{"protocol/membership/confirmation.go", "if r == nil || ", "if true || "},
+		}},
+		{"a reply confirms a later record", detectByTest("protocol/membership", "TestConfirmationsOfSeveralRoundsAddUp"), []edit{
+			{"protocol/membership/confirmation.go", " || r.localState.Self != view.Self", ""},
+		}},
+		{"a reply outlasts the replier's record", detectByTest("protocol/membership", "TestConfirmationsOfSeveralRoundsAddUp"), []edit{
+			{"protocol/membership/confirmation.go", " || replier != r.localState.GetMember(position)", ""},
+		}},
+		{"a reply counts without its panel", detectByTest("protocol/membership", "TestRepliesWithoutMergedPanelsCountInOneRound"), []edit{
+			{"protocol/membership/confirmation.go", "r == nil || r.affected == nil || ", "r == nil || "},
 		}},
 	})
 }

@@ -5,6 +5,9 @@ func init() {
 		{"another view counts as a missing copy", detectByTest("protocol/prune", "TestCheckDoesNotCountOtherViewsAsMissingCopies"), []edit{
 			{"protocol/prune/check.go", "|| current.hasOtherView", "|| false"},
 		}},
+		{"a group that changes during the read gives a proof", detectByTest("testing/sim", "TestCopyProofReportsAGroupThatChangesDuringTheRead"), []edit{
+			{"protocol/prune/copyproof.go", "if !isSameGroup {", "if false {"},
+		}},
 		{"a timeout counts as a missing copy", detectByTest("protocol/prune", "TestCheckDoesNotCountTimeoutsAsMissingCopies"), []edit{
 			{"protocol/prune/check.go", "; s.Client.IsDown(holder) {", "; !unanswered.isStalled || s.Client.IsDown(holder) {"},
 		}},

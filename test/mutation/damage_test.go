@@ -19,7 +19,7 @@ func init() {
 			{"storage/store/corruption.go", "errors.Is(err, errChecksum)", "errors.Is(err, ErrDamaged)"},
 		}},
 		{"a replacement is downloaded without space", detectByTest("testing/sim", "TestNodeDownloadsNoReplacementThatItCannotStore"), []edit{
-			{"protocol/replication/replacement.go", "s.hasSpaceFor(entry.Size)", "entry.Size > 0"},
+			{"protocol/replication/replacement.go", "s.intake.hasSpaceFor(entry.Size)", "entry.Size > 0"},
 		}},
 	})
 }

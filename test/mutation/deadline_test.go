@@ -15,7 +15,7 @@ func init() {
 			{"rules/voting/deferral.go", "case p.HasMissedWrite:", "case false:"},
 		}},
 		{"a blocked newcomer is due", detectByTest("testing/sim", "TestBlockedNewcomerJustifiesNoDeferral"), []edit{
-			{"protocol/replication/summary.go", "answer.IsJoinBlocked = s.isJoinBlocked(standing)", ""},
+			{"protocol/replication/summary.go", "answer.IsJoinBlocked = s.alarms.isJoinBlocked(localState)", ""},
 		}},
 		{"refused uploads are fetched as repairs", detectByTest("testing/sim", "TestRefusedUploadsStayOutOfTheRepairSpace"), []edit{
 			{"protocol/replication/refused.go", "return size > 0 &&", "return false &&"},

@@ -6,7 +6,7 @@ func init() {
 			{"protocol/membership/service.go", "s.runtime.Go(s.runJoinerDials)", ""},
 		}},
 		{"a displaced member does not dial the joiner", detectByTest("protocol/membership", "TestEveryAffectedMemberListsTheJoiner"), []edit{
-			{"protocol/membership/dialjoiners.go", "activeCount <= quorum.PanelSize;", "activeCount < 0;"},
+			{"protocol/membership/memberview/panel.go", "activeCount <= quorum.PanelSize;", "activeCount < 0;"},
 		}},
 	})
 }

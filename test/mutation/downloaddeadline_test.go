@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("downloaddeadline", []mutation{
 		{"a late download is reported as an outage", detectByTest("testing/sim", "TestLargeReadErrorAtDeadline/slow link"), []edit{
-			{"protocol/replication/download.go", "r.isDownloadLate = true", "r.isDownloadLate = false"},
+			{"protocol/coordinator/download.go", "r.isDownloadLate = true", "r.isDownloadLate = false"},
 		}},
 	})
 }

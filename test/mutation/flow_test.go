@@ -14,6 +14,15 @@ func init() {
 		{"every late forwarded write is hedged", detectByTest("peer/flow", "TestOneLateRequestAtATimeIsHedged"), []edit{
 			{"peer/flow/endtoend.go", "t.linkBytes > 0 && l.hedged == nil", "t.linkBytes > 0"},
 		}},
+		{"a large write is hedged although its forwarder answers", detectByTest("testing/sim", "TestLargeWriteIsNotHedgedWhileItsForwarderAnswersPings"), []edit{
+			{"protocol/coordinator/forward.go", "!hasAnswered.Load() && uplinkTicket", "uplinkTicket"},
+		}},
+		{"a silent forwarder relays parts", detectByTest("testing/sim", "TestForwardedLargeWriteDoesNotWaitForASilentForwarder"), []edit{
+			{"protocol/coordinator/forward.go", "ticket, header.SilentForwarder)", "ticket, nil)"},
+		}},
+		{"a write does not outlast a catch-up", detectByTest("testing/sim", "TestWriteOutlastsTheCatchUpOfItsFifthMember"), []edit{
+			{"protocol/coordinator/attempt.go", "failed.isAwaitingCatchUp() {", "false {"},
+		}},
 		{"a slow disk grants no credit", detectByTest("peer/flow", "TestBacklog"), []edit{
 			{"peer/flow/backlog.go", "\tif w.hasQueue() {", "if false {"},
 		}},
@@ -21,7 +30,7 @@ func init() {
 			{"peer/flow/path.go", "min(cmp.Or(creditBytes, grownBytes), grownBytes)", "max(cmp.Or(creditBytes, grownBytes), grownBytes)"},
 		}},
 		{"queued copies look like an outage", detectByTest("testing/sim", "TestSingleRequestBehindALongQueueIsBusy"), []edit{
-			{"protocol/replication/write.go", " || s.isQueuedOnPaths(view, current, deadline)", ""},
+			{"protocol/coordinator/write.go", " || s.isQueuedOnPaths(view, current, deadline)", ""},
 		}},
 		{"bulk parts ignore their latency", detectByTest("testing/sim", "TestRepairUnderAnUploadLimitRepeatsFewTransfers"), []edit{
 			{"peer/bulk/downloader.go", "d.sizer.limitPartSize(d.GetPartSize())", "d.GetPartSize()"},
@@ -42,16 +51,16 @@ func init() {
 			{"peer/flow/backlog.go", "if isHung || isLate ||", "if isHung || isLate && false ||"},
 		}},
 		{"an isolated relay reports success", detectByTest("testing/sim", "TestLargeUploadOnASlowUplinkSurvivesAnIsolatedHolder"), []edit{
-			{"protocol/replication/scatter.go", "return deliveredCount > 0", "return true"},
+			{"protocol/coordinator/relay.go", "return deliveredCount > 0", "return true"},
 		}},
 		{"a slow relay between members is never bypassed", detectByTest("testing/sim", "TestLargeUploadBypassesASlowRelayBetweenMembers"), []edit{
-			{"protocol/replication/scatter.go", "s.relayedCount.Load() == relayedCount &&", "relayedCount < 0 &&"},
+			{"protocol/coordinator/scatter.go", "s.relayedCount.Load() == relayedCount &&", "relayedCount < 0 &&"},
 		}},
 		{"a slow connection keeps its parts", detectByTest("testing/sim", "TestUploadBehindARouterQueueSurvivesASlowConnection"), []edit{
 			{"peer/stripe/schedule.go", " && age < slowPathFactor*hedgeDelay", ""},
 		}},
 		{"queued replies look like an outage", detectByTest("testing/sim", "TestSingleRequestBehindALongQueueIsBusy"), []edit{
-			{"protocol/replication/read.go", "if read.isReplyQueued() {", "if false {"},
+			{"protocol/coordinator/read.go", "if read.isReplyQueued() {", "if false {"},
 		}},
 	})
 }

@@ -9,7 +9,7 @@ func init() {
 			{"peer/flow/path.go", " || now.Sub(p.owedSince) >= max(silenceTimeout, 2*p.receiptLatency)", ""},
 		}},
 		{"a disk read of a part counts as a queue", detectByTest("testing/sim", "TestLargeReadsFromSlowDisks/idle links"), []edit{
-			{"protocol/replication/download.go", "request.OnSlowHandler = ticket.NewHandlerObserver()", ""},
+			{"protocol/coordinator/download.go", "request.OnSlowHandler = ticket.NewHandlerObserver()", ""},
 		}},
 		{"reads from hung disks count as queued on the link", detectByTest("testing/sim", "TestLargeReadsAvoidHungDisks"), []edit{
 			{"peer/flow/ticket.go", "latency <= t.handlerTime+unqueuedLatency", "unqueuedLatency < 0"},

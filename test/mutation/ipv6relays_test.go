@@ -8,6 +8,12 @@ func init() {
 		{"a relay without IPv4 costs the priority for one with it", detectByTest("peer/p2p", "TestRelayWithoutIPv4DoesNotCostThePriorityForOneWithIt"), []edit{
 			{"peer/p2p/reservation.go", "needsIPv4 := slices.ContainsFunc(relayAddresses, mayUseIPv4)", "needsIPv4 := false"},
 		}},
+		{"concurrent requests for a reservation both have priority", detectByTest("peer/p2p", "TestOnlyOnePendingReservationHasPriority"), []edit{
+			{"peer/p2p/reservation.go", "return isRenewal || r.priorityRelay == key", "return true"},
+		}},
+		{"a relay's answer does not release the priority", detectByTest("peer/p2p", "TestOnlyOnePendingReservationHasPriority"), []edit{
+			{"peer/p2p/reservation.go", "r.priorityRelay = identity.PublicKey{}", "r.priorityRelay = key"},
+		}},
 		{"a node with only an IPv6 relay raises no alarm", detectByTest("peer/p2p", "TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm"), []edit{
 			{"peer/p2p/nat.go", "n.ipv6OnlySince = readClock()", "n.ipv6OnlySince = 0"},
 		}},

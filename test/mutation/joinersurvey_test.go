@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("joiner survey", []mutation{
 		{"a missing address is not reported", detectByTest("testing/sim", "TestSurveyReportsAJoinerWithoutAnAddress"), []edit{
-			{"server/node/operator.go", "n.replication.IsWaitingForAddress()", "false"},
+			{"server/node/operator.go", "n.replication.Joiner.IsWaitingForAddress()", "false"},
 		}},
 	})
 }

@@ -21,10 +21,10 @@ func init() {
 			{"rules/lease/holder.go", "hasLease || r.excludesEviction()", "true"},
 		}},
 		{"restart forgets the basis of the lease", detectByTest("protocol/membership", "TestLeaseBasisSurvivesARestart"), []edit{
-			{"protocol/membership/persist.go", "= latest.LeaseBasis,", "= lease.Basis{},"},
+			{"protocol/membership/lease.go", "= saved.LeaseBasis,", "= lease.Basis{},"},
 		}},
 		{"assumed eviction has no successors", detectByTest("testing/sim", "TestEvictionsInBothDirectionsGiveNoAbsentVote/no restart"), []edit{
-			{"protocol/membership/lease.go", "s.changeLedger(s.addUnknownSuccessors)", ""},
+			{"protocol/membership/lease.go", "l.publisher.changeLedger(l.addUnknownSuccessors)", ""},
 		}},
 		{"later incarnation counts as the basis", detectByTest("rules/lease", "TestLapsedLeaseResumesOnlyWithItsBasis"), []edit{
 			{"rules/lease/holder.go", "r.isBasisIntact = false", ""},
@@ -33,16 +33,16 @@ func init() {
 			{"rules/lease/holder.go", "!r.isBasisSuperseded() && ", ""},
 		}},
 		{"duplicate process keeps its lease", detectByTest("protocol/membership", "TestSecondProcessWithOneKeyEndsTheLease"), []edit{
-			{"protocol/membership/lease.go", "s.leases.isDuplicated || !round", "!round"},
+			{"protocol/membership/lease.go", "l.isDuplicated || !round", "!round"},
 		}},
 		{"directory of another network loads", detectByTest("protocol/membership", "TestDirectoryOfAnotherNetworkIsRefused"), []edit{
-			{"protocol/membership/persist.go", "latest.checkAuthority(s.network.Authority)", "error(nil)"},
+			{"protocol/membership/persist.go", "latest.CheckAuthority(p.network.Authority)", "error(nil)"},
 		}},
 		{"unreadable votes count as none", detectByTest("protocol/membership", "TestReadErrorFailsTheStart"), []edit{
-			{"protocol/membership/statestore.go", " || errors.Is(err, errUnreadable)", ""},
+			{"protocol/membership/statefile/state.go", " || errors.Is(err, errUnreadable)", ""},
 		}},
 		{"votes in a stale cell", detectByTest("testing/sim", "TestSlowReturnTakesStaleCellsOver/complete group"), []edit{
-			{"protocol/membership/publish.go", "standing.Ledger.InterruptKeys(stale)", ""},
+			{"protocol/membership/publish.go", "localState.Ledger.InterruptKeys(stale)", ""},
 		}},
 		{"stale cell is taken over beside a silent member", detectByTest("testing/sim", "TestSlowReturnTakesStaleCellsOver/silent member"), []edit{
 			{"protocol/replication/deferral.go", "other == nil || !other.IsWholeCopy", "other != nil && !other.IsWholeCopy"},
@@ -54,10 +54,10 @@ func init() {
 			{"core/identity/network.go", "\"founders\", n.Founders", "\"founders\", nil"},
 		}},
 		{"late reply starts a lease", detectByTest("protocol/membership", "TestLateRepliesExtendALeaseButStartNone"), []edit{
-			{"protocol/membership/lease.go", "isLate && !standing.HasLease(now)", "false"}, {"protocol/membership/heartbeat.go", "return s.hasLease() && s.GetStanding()", "return s.GetStanding()"},
+			{"protocol/membership/lease.go", "isLate && !localState.HasLease(now)", "false"}, {"protocol/membership/lease.go", "return l.publisher.hasLease() && l.publisher.GetLocalState()", "return l.publisher.GetLocalState()"},
 		}},
 		{"saved ledger lags behind the table", detectByTest("protocol/membership", "TestSavedLedgerIncludesAChangeThatIsBeingPublished"), []edit{
-			{"protocol/membership/persist.go", "s.publishVersion(s.urgentVersion)", ""},
+			{"protocol/membership/persist.go", "p.views.publishVersion(p.views.urgentVersion)", ""},
 		}},
 	})
 }

@@ -9,31 +9,31 @@ func init() {
 			{"rules/lifecycle/table.go", "return s != TableLost", "return true"},
 		}},
 		{"the first-start file stays", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
-			{"protocol/membership/statestore.go", "s.firstStartFile.remove()", "error(nil)"},
+			{"protocol/membership/statestore.go", "s.firstStartFile.Remove()", "error(nil)"},
 		}},
 		{"a damaged log or vote file is only skipped", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
 			{"protocol/membership/statestore.go", "states[len(states)-1].IsProvisional = true", ""},
 		}},
 		{"a restart establishes a lost table", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
-			{"protocol/membership/persist.go", "IsProvisional: s.tableState != lifecycle.TableEstablished,", ""},
+			{"protocol/membership/persist.go", "IsProvisional: p.directory.tableState != lifecycle.TableEstablished,", ""},
 		}},
 		{"any peer's table replaces a lost one", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
 			{"protocol/membership/heartbeat.go", "reply.IsTableEstablished && ", ""},
 		}},
 		{"the first lease precedes the save of the table", detectByTest("protocol/membership", "TestFirstLeaseFollowsTheSaveOfTheTable"), []edit{
-			{"protocol/membership/firststart.go", "saveFirstChanges(requiredCount)", "saveFirstChanges(0 * requiredCount)"},
+			{"protocol/membership/directory.go", "= lifecycle.TableEstablished, saved", "= lifecycle.TableEstablished, nil"},
 		}},
 		{"two old tables replace a lost one", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
 			{"rules/lifecycle/table.go", "quorum.OverOneThird(panelSize)", "quorum.OneThird(panelSize)"},
 		}},
 		{"a lease precedes the save of a recovered table", detectByTest("protocol/membership", "TestRecoveredTableIsSavedBeforeTheLease"), []edit{
-			{"protocol/membership/firststart.go", "saveFirstChanges(requiredCount)", "saveFirstChanges(0 * requiredCount)"},
+			{"protocol/membership/directory.go", "d.state.saveChanges()", "error(nil)"},
 		}},
 		{"a lost table grants leases", detectByTest("protocol/membership", "TestLostTableNeitherGrantsNorTakesALease"), []edit{
-			{"protocol/membership/lease.go", " && s.tableState.AllowsLeases()", ""},
+			{"protocol/membership/grantor.go", " && g.directory.tableState.AllowsLeases()", ""},
 		}},
 		{"a lost table takes a lease", detectByTest("protocol/membership", "TestLostTableNeitherGrantsNorTakesALease"), []edit{
-			{"protocol/membership/lease.go", " || !s.tableState.AllowsLeases()", ""},
+			{"protocol/membership/lease.go", " || !l.directory.tableState.AllowsLeases()", ""},
 		}},
 	})
 }

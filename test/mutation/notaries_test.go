@@ -37,6 +37,9 @@ func init() {
 		{"pruner offers no checkpoints", detectByTest("testing/sim", "TestProversCiteTheCheckpointsOfThePruner"), []edit{
 			{"protocol/prune/checkpoints.go", "return checkpoints", "return checkpoints[:0]"},
 		}},
+		{"brief member is not recorded", detectByTest("testing/sim", "TestDeletionsForABriefMemberAreVerified"), []edit{
+			{"server/notary/recorder.go", "r.current.recordArrivals(r.config.Membership.ListMembers())", ""},
+		}},
 		{"collector forges a head", byRecorder, []edit{{"server/notary/recorder.go", "if signed.Verify(r.config.Network.Authority) {", "if signed.Head.IsValid() {"}}},
 		{"collector replays an old head", byRecorder, []edit{{"server/notary/recorder.go", "&& signed.LogStartedAt >= logStartedAt-int64(maxRelayedAge)", ""}}},
 		{"undated prover counts", byAudit, []edit{{groups, "len(cited) < len(batch.Proofs) ||", ""}}},

@@ -9,7 +9,7 @@ func init() {
 			{"protocol/replication/handover.go", "{alarmPossibleLoss, ", "{"},
 		}},
 		{"the hand-over alarm follows the revoked state", detectByTest("testing/sim", "TestFirstRevokedStatusHasTheHandOverAlarm"), []edit{
-			{"protocol/replication/service.go", "stats.Alarms = append(stats.Alarms, handOverText)", ""},
+			{"protocol/replication/alarms.go", "texts = append(texts, handOverText)", ""},
 		}},
 	})
 }

@@ -4,7 +4,7 @@ func init() {
 	detector := detectByTest("testing/sim", "TestWriteTimeoutDistinguishesOverloadedFromHungDisks")
 	registerMutations("overloadeddisks", []mutation{
 		{"overloaded disks are reported as unavailable", detector, []edit{
-			{"protocol/replication/write.go", "&& ticket.HasProgressingQuorum(", "&& false && ticket.HasProgressingQuorum("},
+			{"protocol/coordinator/write.go", "&& ticket.HasProgressingQuorum(", "&& false && ticket.HasProgressingQuorum("},
 		}},
 		{"hung disks are reported as busy", detector, []edit{
 			{"peer/flow/path.go", "m.path.receiptAt > max(since, 0)", "since > 0"},
@@ -18,20 +18,20 @@ func init() {
 		{"writes to slow disks take the whole upload budget", detectByTest("peer/flow", "TestWritesToSlowDisksLeaveUploadBudgetToOtherGroups"), []edit{
 			{"peer/flow/path.go", "l.heldBytes > sharedBudgetBytes", "false"},
 		}},
-		{"a member with a full queue counts as down", detectByTest("protocol/replication", "TestMemberWithAFullQueueIsResponsive"), []edit{
-			{"protocol/replication/write.go", "+a.countStatus(wire.StatusBusy)", ""},
+		{"a member with a full queue counts as down", detectByTest("protocol/coordinator", "TestMemberWithAFullQueueIsResponsive"), []edit{
+			{"protocol/coordinator/write.go", "+a.countStatus(wire.StatusBusy)", ""},
 		}},
 		{"a large write is repeated behind its own copies", detectByTest("testing/sim", "TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt"), []edit{
-			{"protocol/replication/write.go", "awaitsDisks := isLate &&", "awaitsDisks := isLate && !current.isScattered &&"},
+			{"protocol/coordinator/write.go", "awaitsDisks := isLate &&", "awaitsDisks := isLate && !current.isScattered &&"},
 		}},
 		{"a write that awaits hung disks asks no member again", detectByTest("testing/sim", "TestWriteWithHungDisksRetriesATransientFailure"), []edit{
-			{"protocol/replication/write.go", "view.GetMembers(current.resetTransientFailures())", "view.GetMembers(nil)"},
+			{"protocol/coordinator/write.go", "view.GetMembers(current.resetTransientFailures())", "view.GetMembers(nil)"},
 		}},
 		{"an extended write counts a receipt twice", detectByTest("testing/sim", "TestWriteWithHungDisksRetriesATransientFailure"), []edit{
-			{"protocol/replication/write.go", "transientStatuses := []wire.Status{", "transientStatuses := []wire.Status{wire.StatusOK, "},
+			{"protocol/coordinator/write.go", "transientStatuses := []wire.Status{", "transientStatuses := []wire.Status{wire.StatusOK, "},
 		}},
-		{"a request timeout discards the reported copy", detectByTest("protocol/replication", "TestReportedCopyCountsAfterItsRequestTimesOut"), []edit{
-			{"protocol/replication/write.go", "(status == 0 || status == wire.StatusNoReply) && (position == self", "status == 0 && (position == self"},
+		{"a request timeout discards the reported copy", detectByTest("protocol/coordinator", "TestReportedCopyCountsAfterItsRequestTimesOut"), []edit{
+			{"protocol/coordinator/write.go", "(status == 0 || status == wire.StatusNoReply) && (position == self", "status == 0 && (position == self"},
 		}},
 	})
 }

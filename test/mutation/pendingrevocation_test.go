@@ -7,7 +7,7 @@ func init() {
 			{"core/identity/revocation.go", "return m.State == StateRevoked && !m.Get", "return false && !m.Get"},
 		}},
 		{"absent vote beside 3 revoked members", detectByTest("testing/sim", "TestStolenKeysNeverCountAsHandedOver/at once"), []edit{
-			{"protocol/replication/read.go", " && standing.Revocations.FindHolders(request.Key).AllowsAbsentVote()", ""},
+			{"protocol/replica/read.go", " && localState.Revocations.FindHolders(request.Key).AllowsAbsentVote()", ""},
 		}},
 		{"write misses an unaware absent quorum", detectByTest("testing/sim", "TestUnawareSideDeniesNoSavedRecord/3 revoked"), []edit{
 			{rules, "count := quorum.Absent - 1", "count := quorum.Absent"},
@@ -34,7 +34,7 @@ func init() {
 			{rules, "x.hasActiveMajority && ", ""},
 		}},
 		{"comparison disregards a revoked disk", detectByTest("testing/sim", "TestOneRevokedMemberWithTheLastCopyKeepsItUnavailable"), []edit{
-			{"protocol/membership/ledger.go", " && !known.member.IsPendingRevocation()", ""},
+			{"protocol/membership/directory.go", " && !known.Member.IsPendingRevocation()", ""},
 		}},
 		{"stolen key has an allowance", detectByTest("testing/sim", "TestStolenKeyStoresNoRecord"), []edit{
 			{"protocol/replication/handover.go", "s.Membership.IsKeyStolen(senderKey)", "false"},

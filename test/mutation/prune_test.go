@@ -19,7 +19,7 @@ func init() {
 			{"protocol/prune/prover.go", "result.setDigest(resultIndexes", "digest = proof.NewDigester(job.nonce).Compute(keys[index][:])\nresult.setDigest(resultIndexes"},
 		}},
 		{"no exclusion rule", detectByCheck(sim.CheckExclusion, "flapping member"), []edit{
-			{"protocol/prune/guard.go", "entry.canceled.Set(index)", "_ = index"},
+			{"protocol/prune/auditregistry.go", "entry.canceled.Set(index)", "_ = index"},
 		}},
 		{"no proof expiry", detectByCheck(sim.CheckProofAge, "pruner frozen after its proofs"), []edit{
 			{"protocol/prune/commit.go", "c.age >= c.proofLifetime", "false"},
@@ -42,10 +42,10 @@ func init() {
 			{"protocol/prune/commit.go", " && !c.retained.Contains(c.keys[index])", ""},
 		}},
 		{"proof cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a proof"), []edit{
-			{"protocol/prune/prover.go", "s.Guard.CancelAudits(keys...)", ""},
+			{"protocol/prune/prover.go", "s.AuditRegistry.CancelAudits(keys...)", ""},
 		}},
 		{"receipt cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner gives a receipt"), []edit{
-			{"protocol/replication/writebatch.go", "s.CancelAudits(keys...)\n\tcreditBytes,", "creditBytes,"},
+			{"protocol/replica/write.go", "s.CancelAudits(keys...)\n\tcreditBytes,", "creditBytes,"},
 		}},
 		{"no verification of proofs", detectByTest("testing/sim", "TestDeletionNeedsSixValidProofs/invalid signature"), []edit{
 			{"protocol/prune/round.go", "member.Certificate.PublicKey) == nil", "member.Certificate.PublicKey) == nil || true"},
@@ -66,7 +66,7 @@ func init() {
 			{"protocol/prune/audit.go", "s.prepared.takeAudit(", "s.prepared.findAudit("},
 		}},
 		{"no recheck after the read for a proof", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/proof, voter leaves the group"), []edit{
-			{"protocol/prune/prover.go", "status := s.checkVote(standing, keys);", "status := wire.StatusOK; keys.IsValid() &&"},
+			{"protocol/prune/prover.go", "status := s.checkVote(localState, keys);", "status := wire.StatusOK; keys.IsValid() &&"},
 		}},
 	})
 }

@@ -9,7 +9,7 @@ func init() {
 			{signer, "; !isSameGroup {", "; !isSameGroup && false {"},
 		}},
 		{"a holder signs without a lease", detectByTest("testing/sim", "TestAttestationIsCheckedAfterDiskAccess/lease expires"), []edit{
-			{signer, "if !standing.MayGiveReceipt(", "if false && !standing.MayGiveReceipt("},
+			{signer, "if !localState.MayGiveReceipt(", "if false && !localState.MayGiveReceipt("},
 		}},
 		{"a holder signs on a failed disk", detectByTest("testing/sim", "TestVoteNeedsWorkingDevice/attestation"), []edit{
 			{signer, "diskCheck.Finish() != nil", "false && diskCheck.Finish() != nil"},

@@ -4,13 +4,13 @@ func init() {
 	inMembership := func(test string) detector { return detectByTest("protocol/membership", test) }
 	registerMutations("recovery", []mutation{
 		{"a public key marks a first start", detectByTest("testing/sim", "TestPublicKeyInFirstStartStartsNoNetwork"), []edit{
-			{"protocol/membership/firststart.go", `"%x", key.Sign([]byte(firstStartDomain))`, `"%v", key.Public()`},
+			{"protocol/membership/statefile/firststart.go", `"%x", key.Sign([]byte(firstStartDomain))`, `"%v", key.Public()`},
 		}},
 		{"an unanswered member is no possible holder", detectByTest("testing/sim", "TestRecoveryWaitsForStoppedHolders"), []edit{
 			{"rules/voting/unanswered.go", "min(v.Outcome, OutcomeIncomplete)", "v.Outcome"},
 		}},
 		{"a restart forgets the unanswered members", detectByTest("testing/sim", "TestRecoveryWaitsForStoppedHolders"), []edit{
-			{"protocol/membership/persist.go", "s.setSnapshot(snapshot)", ""},
+			{"protocol/membership/persist.go", "p.directory.setSnapshot(snapshot)", ""},
 		}},
 		{"a generation starts beside a leased side", detectByTest("testing/sim", "TestRecoveryWaitsForALeasedSide"), []edit{
 			{"rules/lease/generation.go", "return s.HasStarted ||", "return true ||"},
@@ -31,13 +31,13 @@ func init() {
 			{"protocol/membership/recovery.go", " && generation.Includes(member.Incarnation)", ""},
 		}},
 		{"nobody dials an unanswered member", detectByTest("testing/sim", "TestRecoveryReachesMembersThatStartWithOldTables"), []edit{
-			{"protocol/membership/answerpoll.go", "s.runtime.Go(poll.runProbes)", ""},
+			{"protocol/membership/answerpoll.go", "p.runtime.Go(poll.runProbes)", ""},
 		}},
 		{"any process relies on a snapshot", inMembership("TestOldSnapshotStartsNoNetwork"), []edit{
 			{"rules/lifecycle/snapshot.go", "return TableLost", "return TableEstablished"},
 		}},
 		{"a lease outlasts its generation", inMembership("TestSnapshotEndsTheLeaseAndTheHistoryAtOnce"), []edit{
-			{"protocol/membership/generation.go", "s.dropLease()", ""},
+			{"protocol/membership/generation.go", "g.leases.dropLease()", ""},
 		}},
 		{"a history outlasts its generation", inMembership("TestSnapshotEndsTheLeaseAndTheHistoryAtOnce"), []edit{
 			{"protocol/membership/generation.go", "record.RangeSet{record.FullRange}", "record.RangeSet{}"},
@@ -52,7 +52,7 @@ func init() {
 			{"protocol/membership/generation.go", "snapshot.Generation <= current", "snapshot.Generation < current"},
 		}},
 		{"a generation drops the revocations", inMembership("TestRecoveryKeepsARevocationThatTheAuthorityLacks"), []edit{
-			{"protocol/membership/generation.go", "range previous.members {", "range previous.members[:0] {"},
+			{"protocol/membership/generation.go", "range previous.Members {", "range previous.Members[:0] {"},
 		}},
 	})
 }

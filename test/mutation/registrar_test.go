@@ -11,8 +11,8 @@ func init() {
 		{"altered ticket", singleUse, []edit{{ledger, " || invitation.TicketHash != state.ticketHash", ""}}},
 		{"unsynced admission", crash, []edit{{"server/registrar/slotfile.go", "err = f.file.Sync()", "err = nil"}}},
 		{"interrupted admission uses the code", crash, []edit{{ledger, " && admission.TicketHash == state.ticketHash", ""}}},
-		{"lease for a void certificate", void, []edit{{"protocol/membership/lease.go", " && s.checkNotVoid(known.member, nil) == nil", ""}}},
-		{"void certificate enters the table", void, []edit{{"protocol/membership/merge.go", ", s.checkNotVoid(&member, known)", ""}}},
-		{"void certificate removes a member", void, []edit{{"protocol/membership/void.go", "known != nil &&", "false &&"}}},
+		{"lease for a void certificate", void, []edit{{"protocol/membership/grantor.go", " && g.checkNotVoid(known.Member, nil) == nil", ""}}},
+		{"void certificate enters the table", void, []edit{{"protocol/membership/merge.go", ", m.checkNotVoid(&member, known)", ""}}},
+		{"void certificate removes a member", void, []edit{{"protocol/membership/context.go", "known != nil &&", "false &&"}}},
 	})
 }

@@ -1,10 +1,10 @@
 package mutation
 
 func init() {
-	const relayFile, wireFile = "protocol/replication/relayedmisses.go", "peer/wire/misses.go"
+	const relayFile, wireFile = "protocol/coordinator/relayedmisses.go", "peer/wire/misses.go"
 	registerMutations("relayed misses", []mutation{
 		{"no signature check", detectByTest("testing/sim", "TestRelayCannotForgeMisses/own signature"), []edit{
-			{relayFile, "isMiss(miss.Status) && member.Certificate", "isMiss(miss.Status) || member.Certificate"},
+			{relayFile, "replica.IsMiss(miss.Status) && member.Certificate", "replica.IsMiss(miss.Status) || member.Certificate"},
 		}},
 		{"constant nonce", detectByTest("testing/sim", "TestRelayCannotForgeMisses/earlier nonce"), []edit{
 			{relayFile, "s.Runtime.FillRandom(request.Query.Nonce[:])", ""},
@@ -17,10 +17,10 @@ func init() {
 			{relayFile, "return slices.Contains(r.relayedMembers, member)", "return r.hasAskedRelay && !r.group.Contains(member.Position())"},
 		}},
 		{"any status is signed", detectByTest("testing/sim", "TestMemberSignsOnlyItsOwnMiss"), []edit{
-			{relayFile, "!isMiss(status) || len(reply.Body) > 0", "len(reply.Body) > 0"},
+			{"protocol/replica/read.go", "!IsMiss(status) || len(reply.Body) > 0", "len(reply.Body) > 0"},
 		}},
 		{"signed miss hides a distant holder", detectByTest("testing/sim", "TestMissWithDistantHolderIsNotSigned"), []edit{
-			{relayFile, "!isMiss(status) || len(reply.Body) > 0", "!isMiss(status)"},
+			{"protocol/replica/read.go", "!IsMiss(status) || len(reply.Body) > 0", "!IsMiss(status)"},
 		}},
 	})
 }

@@ -9,10 +9,10 @@ func init() {
 			{"protocol/replication/reconcile.go", "isCoverDue := mayPostpone != nil &&", "isCoverDue := false &&"},
 		}},
 		{"an unreplaced copy counts in the report", detectByTest("testing/sim", "TestDamagedCopyWithoutSpaceIsNoLiveCopy"), []edit{
-			{"server/node/operator.go", ".Subtract(n.replication.ListUnreplacedCells())", ""},
+			{"server/node/operator.go", ".Subtract(n.replication.Replacer.ListUnreplacedCells())", ""},
 		}},
 		{"an unreplaced copy counts in a summary", detectByTest("testing/sim", "TestDamagedCopyWithoutSpaceIsNoLiveCopy"), []edit{
-			{"protocol/replication/summary.go", " || s.replacements.hasUnreplacedCopy(query.Range)", ""},
+			{"protocol/replication/summary.go", " || s.replacer.replacements.hasUnreplacedCopy(query.Range)", ""},
 		}},
 		{"a difference is reported to nobody", detectByTest("testing/sim", "TestDifferenceIsReportedOnlyToTheMemberThatDiffers"), []edit{
 			{"protocol/replication/differencereport.go", "if !isEqual {", "if !isEqual && false {"},

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("resendretry", []mutation{
 		{"a whole copy prevents the retry of a write", detectByTest("testing/sim", "TestWriteIsRetriedAfterAWholeCopy"), []edit{
-			{"protocol/replication/write.go", "pendingResendCount == 0", "pendingResendCount < 0"},
+			{"protocol/coordinator/write.go", "pendingResendCount == 0", "pendingResendCount < 0"},
 		}},
 	})
 }

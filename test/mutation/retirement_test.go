@@ -3,7 +3,7 @@ package mutation
 func init() {
 	const (
 		snapshot, plan = "rules/retirement/snapshot.go", "rules/retirement/plan.go"
-		table, task    = "protocol/membership/retirement.go", "protocol/membership/retirer.go"
+		table, task    = "protocol/membership/localstate.go", "protocol/membership/retirer.go"
 	)
 	byModel := detectByTest("rules/retirement", "TestEveryRetirementHistory")
 	byGroupLoss := detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideRetiredHolders")
@@ -17,59 +17,50 @@ func init() {
 		}},
 		{"a late tombstone is retired", byModel, []edit{{plan, "flags[hashTenure(tombstone.Tenure)] = 0", ""}}},
 		{"an omitted tenure is confirmed", byMembership("TestOmittedTenureIsNotConfirmed"), []edit{
-			{"protocol/membership/revocation.go", "s.GetStanding().GetSnapshot().Omits(getTenure(sender))", "false"},
+			{"protocol/membership/exchange.go", "e.publisher.GetLocalState().GetSnapshot().Omits(membertable.GetTenure(sender))", "false"},
 		}},
 		{"an earlier comparison counts", byMembership("TestMarkerNeedsAComparisonAfterTheSnapshot"), []edit{
-			{"protocol/membership/publish.go", " || view.GetSnapshot().Marker != s.GetStanding().GetSnapshot().Marker", ""},
+			{"protocol/membership/publish.go", " || view.GetSnapshot().Marker != b.publisher.GetLocalState().GetSnapshot().Marker", ""},
 		}},
 		{"former holders do not prevent coverage", byMembership("TestOmittedHolderPreventsCoverage"), []edit{
 			{table, "if holder.Keys.Overlaps(cell) {", "if false {"},
 		}},
-		{"no report names the marker", byGroupLoss, []edit{{"protocol/membership/view.go", "v.addMarker(nearby.Evicted)", "nearby.Evicted[:]"}}},
+		{"no report names the marker", byGroupLoss, []edit{{"protocol/membership/memberview/view.go", "v.addMarker(nearby.Evicted)", "nearby.Evicted[:]"}}},
 		{"the marker is not saved", byMembership("TestRetiredMemberStaysForgotten"), []edit{
-			{"protocol/membership/persist.go", "Retirement: s.table.retirement.mark,", ""},
+			{"protocol/membership/persist.go", "Retirement: p.directory.table.Retirement.Mark,", ""},
 		}},
 		{"a retired record is accepted", byMembership("TestRetiredMemberStaysForgotten"), []edit{
-			{table, "(known == nil || !known.IsPresent()) && ", "false && "},
+			{"protocol/membership/memberview/retirement.go", "(known == nil || !known.IsPresent()) && ", "false && "},
 		}},
 		{"an omission removes a present member", byMembership("TestOmissionRemovesNoPresentMember"), []edit{
 			{task, "if tally.IsConfirmed() {", "if tally.IsConfirmed() || true {"},
 		}},
 		{"a retired member stays active without a lease", byMembership("TestRetiredMemberReturnsThroughJoining"), []edit{
-			{task, "if !s.hasLease() {\n\t\treturn true", "if false {\n\t\treturn true"},
+			{task, "if !r.publisher.hasLease() {\n\t\treturn true", "if false {\n\t\treturn true"},
 		}},
 		{"a tombstone blocks a return below the floor", byMembership("TestEvictedMemberWithAnEmptyDiskReturnsAfterTwoSnapshots"), []edit{
-			{"protocol/membership/tablereplies.go", " || !known.IsPresent() && known.Incarnation < tenure.Incarnation", ""},
+			{"protocol/membership/membertable/replies.go", " || !known.IsPresent() && known.Incarnation < tenure.Incarnation", ""},
 		}},
 		{"a newcomer vouches for a retired tenure", byMembership("TestNewcomerAndEmptyDiskDropRetiredFounders"), []edit{
-			{task, "s.changeLedger((*voting.Ledger).DoubtEarlierTenures)", "_ = voting.DiskIntact"},
+			{task, "r.publisher.changeLedger((*voting.Ledger).DoubtEarlierTenures)", "_ = voting.DiskIntact"},
 		}},
 		{"a signer that replaced a retired member is a witness", detectByTest("testing/sim", "TestRetirementDuringPartitionDoesNotSplitTheNetwork"), []edit{
-			{"protocol/membership/witness.go", "!s.table.retirement.mark.Marker.IsMarker() && ", ""},
+			{"protocol/membership/witness.go", "!g.directory.table.Retirement.Mark.Marker.IsMarker() && ", ""},
 		}},
 		{"a signer without the snapshot is a witness", byMembership("TestSignerWithoutTheSnapshotIsNoWitness"), []edit{
-			{"protocol/membership/witness.go", " && reply.StatementDigest == s.features.GetSet().GetDigest()", ""},
+			{"protocol/membership/witness.go", " && reply.StatementDigest == g.features.GetSet().GetDigest()", ""},
 		}},
 		{"a signer without the tombstones is a witness", byMembership("TestSignerWithoutTheTombstonesIsNoWitness"), []edit{
-			{"protocol/membership/witness.go", "reply.TombstoneDigest == s.table.tombstones.digest && ", ""},
+			{"protocol/membership/witness.go", "reply.TombstoneDigest == g.directory.table.GetTombstoneDigest() && ", ""},
 		}},
 		{"a missed revocation displaces no witness", byMembership("TestOnlyASignerWithoutAMissedRevocationCountsEvictions"), []edit{
 			{"protocol/membership/witness.go", "if missed.RevokedCount == 0 {", "if true {"},
 		}},
-		{"a lost member always needs witnesses", detectByTest("testing/sim", "TestLostMemberIsEvictedWithoutItsGrantors"), []edit{
-			{"rules/lease/rules.go", "unawareCount <= quorum.MaxMissing", "unawareCount <= 0"},
+		{"the only silent member needs no witnesses", detectByTest("testing/sim", "TestOnlySilentMemberIsNotEvictedWithALease"), []edit{
+			{"protocol/membership/eviction.go", "if !tally.IsQuorum() {", "if !tally.IsQuorum() && len(c.listOtherUnaware(view, subject)) > 0 {"},
 		}},
-		{"a side that gives support needs no witnesses", detectByTest("rules/lease", "TestEvictionWithoutWitnessesLeavesOnlyAStaleSide"), []edit{
-			{"rules/lease/rules.go", "unawareCount <= quorum.MaxMissing", "unawareCount <= quorum.MaxMissing+1"},
-		}},
-		{"abstainers may grant without witnesses", detectByTest("rules/lease", "TestEvictionWithoutWitnessesLeavesOnlyAStaleSide"), []edit{
-			{"rules/lease/rules.go", " && IsEvictableBy(t.VoteCount, t.PanelSize)", ""},
-		}},
-		{"silent members need no witnesses", byMembership("TestThirdSilentMemberNeedsWitnesses"), []edit{
-			{"protocol/membership/eviction.go", " + len(s.listOtherUnaware(view, subject))", ""},
-		}},
-		{"a ping confirms the view", detectByTest("testing/sim", "TestPingsAcrossPartitionDoNotSplitTheNetwork"), []edit{
-			{"protocol/membership/eviction.go", "wire.Encode(wire.MethodExcludeLeases, &wire.ExcludeLeases{ActiveDigest: view.computeActiveDigest()})", "wire.MethodPing.NewRequest()"},
+		{"a ping confirms the view", byMembership("TestMemberWithAnotherViewIsUnaware"), []edit{
+			{"protocol/membership/eviction.go", "wire.Encode(wire.MethodExcludeLeases, &wire.ExcludeLeases{ActiveDigest: view.ComputeActiveDigest()})", "wire.MethodPing.NewRequest()"},
 		}},
 		{"another view confirms the view", byMembership("TestMemberWithAnotherViewIsUnaware"), []edit{
 			{"protocol/membership/eviction.go", "if reply.GetStatus() == wire.StatusOK {", "if reply.GetStatus() != wire.StatusNoReply {"},
@@ -90,22 +81,22 @@ func init() {
 			{"protocol/membership/eviction.go", "max(tally.WitnessCount, replacements.CountWitnesses())", "max(tally.WitnessCount, 0)"},
 		}},
 		{"a return ignores the floor", byMembership("TestOmissionRemovesNoPresentMember"), []edit{
-			{"protocol/membership/self.go", "max(next.Incarnation, s.table.retirement.mark.Floor)", "min(next.Incarnation, 2*identity.EraLength-1)"},
+			{"protocol/membership/self.go", "max(next.Incarnation, w.directory.table.Retirement.Mark.Floor)", "min(next.Incarnation, 2*identity.EraLength-1)"},
 		}},
 		{"an accepted loss applies to all keys", byMembership("TestAcceptedLossAppliesToItsKeysAndMarker"), []edit{
-			{table, "t.retirement.lostKeys.Covers(keys)", "len(t.retirement.lostKeys) > 0"},
+			{"protocol/membership/membertable/retirement.go", "t.Retirement.LostKeys.Covers(keys)", "len(t.Retirement.LostKeys) > 0"},
 		}},
 		{"an accepted loss outlasts its marker", byMembership("TestAcceptedLossAppliesToItsKeysAndMarker"), []edit{
 			{"rules/retirement/statements.go", " || accepted.Marker != marker", ""},
 		}},
 		{"retired members become unanswered", byMembership("TestMemberThatAnsweredARecoveryStaysAnsweredOnceRetired"), []edit{
-			{table, "s.recovery.unanswered = nil", ""},
+			{"protocol/membership/directory.go", "d.recovery.unanswered = nil", ""},
 		}},
 		{"a snapshot needs fewer checkpoints", detectByTest("testing/sim", "TestSnapshotWaitsForCheckpoints"), []edit{
 			{"server/snapshotter/coverage.go", "coveringCount < quorum.Intersecting", "coveringCount < quorum.Intersecting-1"},
 		}},
 		{"a release's archive is not loaded", byMembership("TestArchiveOfAReleaseMovesIntoTheTable"), []edit{
-			{"protocol/membership/persist.go", "s.loadMembers(archived)", "_ = archived"},
+			{"protocol/membership/persist.go", "p.loadMembers(archived)", "_ = archived"},
 		}},
 	})
 }

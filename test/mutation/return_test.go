@@ -18,7 +18,7 @@ func init() {
 			{"rules/lifecycle/return.go", " || hasLeft && intent == IntentStayOut", ""},
 		}},
 		{"an evicted node accepts a leave", detectByTest("testing/sim", "TestEvictedNodeWithAFailedDiskRefusesALeave"), []edit{
-			{"server/node/leave.go", "switch standing.Self.State {", "switch standing.Self.GetState() {"},
+			{"server/node/leave.go", "switch localState.Self.State {", "switch localState.Self.GetState() {"},
 		}},
 		{"a failed disk returns", detectByTest("protocol/membership", "TestEvictedMemberReturnsOnlyWithAWorkingDisk"), []edit{
 			{"rules/lifecycle/return.go", "case isDiskFailed || ", "case "},
@@ -27,7 +27,7 @@ func init() {
 			{"protocol/membership/service.go", "if s.isDiskFailed() {", "if false {"},
 		}},
 		{"a returned founder is taken for a newcomer", detectByTest("protocol/membership", "TestReturnedFounderIsListedAsReturning"), []edit{
-			{"protocol/membership/publish.go", " || incarnation == 1 && s.isFounder[member.Position()]", ""},
+			{"protocol/membership/publish.go", " || incarnation == 1 && b.directory.isFounder[member.Position()]", ""},
 		}},
 		{"the network file's addresses are not dialed", detectByTest("peer/rpc", "TestStableAddressesAreDialedToo"), []edit{
 			{"peer/rpc/client.go", "c.listAddresses(peer)", "peer.Addresses"},

@@ -7,6 +7,12 @@ func init() {
 		{"join copies before its share is measured", detectByTest("testing/sim", "TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured"), []edit{{"protocol/replication/joinfit.go", "len(j.measuring) > 0 {", "len(j.measuring) > 0 {\nreturn true"}}},
 		{"unanswered measurement admits a small newcomer", detectByTest("testing/sim", "TestUnansweredMeasurementAdmitsNoSmallNewcomer"), []edit{{"protocol/replication/joinfit.go", "if !isKnown {", "if !isKnown && false {"}}},
 		{"the first answer decides the share", detectByTest("testing/sim", "TestFalseSizesDelayNoJoin"), []edit{{"protocol/replication/join.go", "minAnswerCount = 2", "minAnswerCount = 1"}}},
+		{"a group of three must give two sizes", detectByTest("testing/sim", "TestJoinersMeasureAGroupOfThree"), []edit{
+			{"protocol/replication/join.go", " && len(cell.Group) > quorum.Intersecting", ""},
+		}},
+		{"a silent group of three counts as empty", detectByTest("testing/sim", "TestSilentGroupOfThreeAdmitsNoSmallNewcomer"), []edit{
+			{"protocol/replication/join.go", "if len(members) < quorum.Intersecting {", "if len(cell.Group) <= quorum.Intersecting {"},
+		}},
 		{"one member decides the share", detectByTest("protocol/replication", "TestOneFalseSizeDoesNotInflateTheShare"), []edit{{"protocol/replication/joinfit.go", "(len(answers)-1)/2", "len(answers)-1"}}},
 	})
 }

@@ -3,16 +3,16 @@ package mutation
 func init() {
 	registerMutations("revocation", []mutation{
 		{"revocation in the network file is no departure", detectByTest("protocol/membership", "TestRevocationInTheNetworkFileAddsAFormerHolder"), []edit{
-			{"protocol/membership/persist.go", "s.tableState != lifecycle.TableEstablished || position", "true || position"},
+			{"protocol/membership/persist.go", "p.directory.tableState != lifecycle.TableEstablished || position", "true || position"},
 		}},
 		{"revoked member counts as unleased", detectByTest("testing/sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
-			{"protocol/membership/merge.go", "s.leases.revocations.addMember(member, previous)", ""},
+			{"protocol/membership/merge.go", "m.grants.revocations.addMember(member, previous)", ""},
 		}},
 		{"newcomers hide the silent members", detectByTest("rules/lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"rules/lease/hidden.go", "max(t.SilentCount, ", "max(0, "},
 		}},
 		{"newcomer counts as known to the subject", detectByTest("testing/sim", "TestNewcomersHideNoRevokedGrantor"), []edit{
-			{"protocol/membership/witness.go", "s.getSelf().GetRelativeIncarnation() > 0 || s.getSelf().GetStateSequence() > 0", "false"},
+			{"protocol/membership/witness.go", "g.directory.getSelf().GetRelativeIncarnation() > 0 || g.directory.getSelf().GetStateSequence() > 0", "false"},
 		}},
 		{"newcomers hide the revoked members", detectByTest("testing/sim", "TestNewcomersHideNoRevokedGrantor"), []edit{
 			{"protocol/membership/eviction.go", "int(vote.UnacknowledgedCount)", "int(vote.RevokedCount)"},
@@ -27,22 +27,22 @@ func init() {
 			{"protocol/membership/activation.go", "(round.reachSurveyed(surveyed) ||", "(true ||"},
 		}},
 		{"unseen revoked newcomer displaces nobody", detectByTest("protocol/membership", "TestUnseenRevokedNewcomerEndsCompleteness"), []edit{
-			{"protocol/membership/ledger.go", " || member.State == identity.StateRevoked) &&", ") &&"},
+			{"protocol/membership/publish.go", " || member.State == identity.StateRevoked) &&", ") &&"},
 		}},
 		{"revoked key keeps a lease at another position", detectByTest("protocol/membership", "TestRevocationExcludesEveryPositionOfAKey"), []edit{
-			{"protocol/membership/lease.go", " && !s.table.isKeyRevoked(senderKey)", ""},
+			{"protocol/membership/grantor.go", " && !g.directory.table.IsKeyRevoked(senderKey)", ""},
 		}},
 		{"revoked key returns at another position", detectByTest("protocol/membership", "TestRevocationExcludesEveryPositionOfAKey"), []edit{
-			{"protocol/membership/merge.go", "s.checkReturn(&member, known)", "nil"},
+			{"protocol/membership/merge.go", "m.checkReturn(&member, known)", "nil"},
 		}},
 		{"unseen leavers displace only one by one", detectByTest("protocol/membership", "TestUnseenLeaversDisplaceTogether"), []edit{
-			{"protocol/membership/ledger.go", "withLeavers = departure.unseenRing", ""},
+			{"protocol/membership/memberview/change.go", "withLeavers = departure.UnseenRing", ""},
 		}},
 		{"fixed position adds a ring", detectByTest("cli/authority", "TestFixedPositionAddsNoRing"), []edit{
 			{"core/placement/layout.go", "newcomer.RingCount-1,", "newcomer.RingCount,"},
 		}},
 		{"restart forgets the acknowledged revocations", detectByTest("protocol/membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
-			{"protocol/membership/persist.go", "s.leases.revocations.restore(latest.Acknowledgements)", ""},
+			{"protocol/membership/grantor.go", "g.revocations.restore(saved.Acknowledgements)", ""},
 		}},
 		{"newcomer always displaces a member", detectByTest("rules/lease", "TestEvictionsThatHiddenGrantsAllow"), []edit{
 			{"rules/lease/hidden.go", "votes.PanelSize-t.newcomerCount", "votes.PanelSize"},
@@ -54,10 +54,10 @@ func init() {
 			{"protocol/membership/revocation.go", "digest != l.digest || ", ""},
 		}},
 		{"revoked member keeps its records", detectByTest("testing/sim", "TestRevokedSideHandsItsRecordsOver"), []edit{
-			{"protocol/replication/service.go", "s.Runtime.Go(s.runHandOver)", ""},
+			{"protocol/replication/service.go", "s.HandOver.runHandOver, ", ""},
 		}},
 		{"hand-over trusts the evictions of revoked members", detectByTest("testing/sim", "TestRevokedSideHandsItsRecordsOver/revoked majority that evicts"), []edit{
-			{"protocol/replication/handover.go", "s.Membership.BuildHandOverView(previous)", "s.Membership.GetStanding().View"},
+			{"protocol/replication/handover.go", "s.Membership.BuildHandOverView(previous)", "s.Membership.GetLocalState().View"},
 		}},
 		{"short group asks no nearby member", detectByTest("testing/sim", "TestFewSurvivorsRecoverAfterARevocation/2 survivors"), []edit{
 			{"rules/voting/verdict.go", " && len(v.Silent) > quorum.MaxMissing", ""},
@@ -72,7 +72,7 @@ func init() {
 			{"protocol/membership/allowance.go", "a.saved = state.AllowanceCharges", "_ = state"},
 		}},
 		{"member strips its ring prefixes", detectByTest("protocol/membership", "TestRecordWithoutItsRingPrefixesIsRejected"), []edit{
-			{"protocol/membership/merge.go", "err = s.network.CheckRingCount(member.Certificate)", ""},
+			{"protocol/membership/merge.go", "err = m.network.CheckRingCount(member.Certificate)", ""},
 		}},
 	})
 }

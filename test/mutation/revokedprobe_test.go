@@ -3,10 +3,10 @@ package mutation
 func init() {
 	registerMutations("revoked probe", []mutation{
 		{"nobody dials a revoked member", detectByTest("testing/sim", "TestHandOverFollowsMembershipChanges/full turnover"), []edit{
-			{"protocol/membership/exchange.go", "s.probeRevoked()", ""},
+			{"protocol/membership/probe.go", "p.probeRevoked()", ""},
 		}},
 		{"newcomers lack the addresses of revoked members", detectByTest("testing/sim", "TestHandOverFollowsMembershipChanges/full turnover"), []edit{
-			{"protocol/membership/revokedprobe.go", "s.fetchRevokedRecords()", ""},
+			{"protocol/membership/revokedprobe.go", "p.fetchRevokedRecords()", ""},
 		}},
 		{"redundant records use the allowance up", detectByTest("testing/sim", "TestAllowanceGoesToLastCopiesFirst"), []edit{
 			{"protocol/replication/handover.go", "s.handOverLastCopies(view, progress) && ", ""},
@@ -15,7 +15,7 @@ func init() {
 			{"rules/lease/holder.go", " || !hasLease && h.isDisputeOverdue(round)", ""},
 		}},
 		{"leave starts from an outdated record", detectByTest("testing/sim", "TestLeaveIsRefusedUntilTheNodeKnowsItsRecord"), []edit{
-			{"protocol/membership/standing.go", "return s.LeasedAt != 0", "return true"},
+			{"protocol/membership/localstate.go", "return s.LeasedAt != 0", "return true"},
 		}},
 	})
 }

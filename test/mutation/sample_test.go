@@ -12,7 +12,7 @@ func init() {
 		}},
 		{"a stalled cell has no backoff", byStall, []edit{{"protocol/replication/repair.go", "due.Subtract(waiting).Subtract(r.stalled)", "due.Subtract(waiting)"}}},
 		{"a complete member of a stalled cell has no backoff", detectByTest("testing/sim", "TestStalledCellsCostAnIdleNetworkLittle/4 restarts"), []edit{
-			{"protocol/replication/stall.go", "!standing.Ledger.GetState(keys).IsCompared()", "standing.Ledger.GetState(keys) != voting.StateIncomplete"},
+			{"protocol/replication/stall.go", "!localState.Ledger.GetState(keys).IsCompared()", "localState.Ledger.GetState(keys) != voting.StateIncomplete"},
 		}},
 		{"a copy keeps the slot of its ring", detectByTest("testing/sim", "TestRestartDuringARepairOnManyRingsStopsNoWrites"), []edit{
 			{"protocol/replication/repair.go", "slow = held.Complement()", ""},

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("saturation", []mutation{
 		{"unbounded hedges", detectByTest("testing/sim", "TestSaturatedLink"), []edit{
-			{"protocol/replication/read.go", "r.isListed || ticket.TryRepeat()", "true"},
+			{"protocol/coordinator/read.go", "r.isListed || ticket.TryRepeat()", "true"},
 		}},
 		{"reads from hung members hold the downlink", detectByTest("testing/sim", "TestSlowMembersDoNotLookLikeAFullLink/hung disks in many groups"), []edit{
 			{"peer/flow/link.go", "oldest.sent.number > l.window.arrivedNumber", "true"},
@@ -15,7 +15,7 @@ func init() {
 			{"peer/flow/path.go", "p.window.updateBaseLatency(now.Sub(m.sent.sentAt))", "0"},
 		}},
 		{"write retried behind its own copies", detectByTest("testing/sim", "TestSaturatedLink"), []edit{
-			{"protocol/replication/write.go", "current.queuedDeadline = deadline", "current.queuedDeadline = 0"},
+			{"protocol/coordinator/write.go", "current.queuedDeadline = deadline", "current.queuedDeadline = 0"},
 		}},
 	})
 }

@@ -6,7 +6,7 @@ func init() {
 			{"peer/flow/link.go", "max(l.network.GetCongestion(), ToleratedCongestion)", "ToleratedCongestion"},
 		}},
 		{"an overload looks like an outage", detectByTest("testing/sim", "TestOverloadOfASharedLinkGivesNo503"), []edit{
-			{"protocol/replication/attempt.go", "queueingFactor = 8", "queueingFactor = 0"},
+			{"protocol/coordinator/attempt.go", "queueingFactor = 8", "queueingFactor = 0"},
 		}},
 		{"a short lease waits for a heartbeat connection", detectByTest("peer/p2p", "TestShortLeaseGetsAHeartbeatConnectionBeforeAnyDelay"), []edit{
 			{"peer/p2p/transport.go", "timeout < dialTimeout &&", "false &&"},

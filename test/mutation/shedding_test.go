@@ -6,7 +6,7 @@ func init() {
 			{"server/node/node.go", "n.client.EnableShedding(config.Network.LeaseDuration())", ""},
 		}},
 		{"a read asks every nearby member before its last resort", detectByTest("testing/sim", "TestReadAsksFewMembersOfAGroupThatIsCatchingUp"), []edit{
-			{"protocol/replication/read.go", "len(r.deferredSources) == quorum.MaxMissing+1", "false"},
+			{"protocol/coordinator/read.go", "len(r.deferredSources) == quorum.MaxMissing+1", "false"},
 		}},
 	})
 }

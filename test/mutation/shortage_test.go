@@ -6,10 +6,10 @@ func init() {
 			{"server/node/operator.go", "compared.Subtract(n.replication.ListShortKeys())", "compared"},
 		}},
 		{"a refused write leaves the copy", detectByTest("testing/sim", "TestRefusedWriteEndsTheCopyAtOnce"), []edit{
-			{"protocol/replication/shortage.go", "s.comparisons.requestComparison(keys)", ""},
+			{"protocol/replication/maintenance.go", "s.comparisons.requestComparison(keys)", ""},
 		}},
 		{"a full member is a holder of a deferred cell", detectByTest("testing/sim", "TestFullMemberIsNoHolderOfADeferredCell"), []edit{
-			{"protocol/replication/summary.go", "answer.LacksSpace = s.ListShortKeys().Overlaps(query.Range)", ""},
+			{"protocol/replication/summary.go", "answer.LacksSpace = s.comparisons.shortage.listKeys().Overlaps(query.Range)", ""},
 		}},
 		{"a full member repeats its comparisons", detectByTest("testing/sim", "TestFullMemberStopsComparing"), []edit{
 			{"protocol/replication/reconcile.go", "s.isBlockedBySpace(cell)", "false"},

@@ -9,7 +9,7 @@ func init() {
 			{"rules/lease/missed.go", "silentCount + int(m.RevokedCount)", "silentCount"},
 		}},
 		{"any heartbeat resets the missed removals", detectByTest("protocol/membership", "TestGrantorCountsMissedRemovals"), []edit{
-			{"protocol/membership/witness.go", "heartbeat.FullDigest == s.table.computeFullDigest() && ", ""},
+			{"protocol/membership/witness.go", "heartbeat.FullDigest == g.directory.table.ComputeFullDigest() && ", ""},
 		}},
 		{"saved counts outlast a revocation in the network file", detectByTest("protocol/membership", "TestGrantorCountsMissedRemovals"), []edit{
 			{"protocol/membership/silentside.go", "saved.RevocationDigest != revocationDigest", "false"},
@@ -18,7 +18,7 @@ func init() {
 			{"protocol/membership/silentside.go", "< quorum.Intersecting", "< quorum.MaxMissing"},
 		}},
 		{"grantor with another view excludes a lease", detectByTest("protocol/membership", "TestThreeGrantorsExcludeALease"), []edit{
-			{"protocol/membership/silentside.go", " || view.computeActiveDigest() != request.ActiveDigest", ""},
+			{"protocol/membership/silentside.go", " || view.ComputeActiveDigest() != request.ActiveDigest", ""},
 		}},
 		{"revoked evicted member is a hidden grant", detectByTest("protocol/membership", "TestGrantorCountsMissedRemovals"), []edit{
 			{"protocol/membership/silentside.go", "identity.StateRevoked && mayHaveBeenActive", "identity.StateRevoked"},

@@ -4,8 +4,8 @@ func init() {
 	const path = "protocol/membership/silentsubject.go"
 	detector := detectByTest("protocol/membership", "TestActivationLeavesASilentSubjectEvictable")
 	registerMutations("silent subject", []mutation{
-		{"concurrent newcomers displace no signer", detector, []edit{{path, "view.GetFutureRing()", "view.getActiveRing()"}}},
-		{"an unconfirmed member counts as a signer", detector, []edit{{path, " || standing.IsActivationUnconfirmed", ""}}},
-		{"a reachable subject counts as silent", detector, []edit{{path, "if s.newPingRound(", "if false && s.newPingRound("}}},
+		{"concurrent newcomers displace no signer", detector, []edit{{path, "view.GetFutureRing()", "view.GetActiveRing()"}}},
+		{"an unconfirmed member counts as a signer", detector, []edit{{path, " || localState.IsActivationUnconfirmed", ""}}},
+		{"a reachable subject counts as silent", detector, []edit{{path, "if a.newPingRound(", "if false && a.newPingRound("}}},
 	})
 }

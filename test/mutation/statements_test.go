@@ -10,10 +10,10 @@ func init() {
 		{"fetched statements are not saved", detectByTest("testing/sim", spreadTest+"a returner fetches several messages, and keeps them"), []edit{
 			{"protocol/statements/file.go", "if f.has(set) {", "if true {"},
 		}},
-		{"outdated node keeps its lease", ownLease, []edit{{"protocol/membership/featurelevel.go", "standing.LeaseExpiry = 0", ""}}},
-		{"outdated node takes a lease", ownLease, []edit{{"protocol/membership/lease.go", " || s.features.isOutdated()", ""}}},
+		{"outdated node keeps its lease", ownLease, []edit{{"protocol/membership/service.go", "localState.LeaseExpiry = 0", ""}}},
+		{"outdated node takes a lease", ownLease, []edit{{"protocol/membership/lease.go", " || l.features.isOutdated()", ""}}},
 		{"grant to an outdated node", detectByTest("protocol/membership", "TestOutdatedNodeGetsNoLeaseBeforeItLearnsOfTheLevel"), []edit{
-			{"protocol/membership/lease.go", " && s.features.allowsBuild(request.MaxFeatureLevel)", ""},
+			{"protocol/membership/grantor.go", " && g.features.allowsBuild(request.MaxFeatureLevel)", ""},
 		}},
 	})
 }

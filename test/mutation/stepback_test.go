@@ -13,16 +13,16 @@ func init() {
 			{"protocol/membership/exit.go", "view.ActiveCount > quorum.PanelSize+1", "view.ActiveCount > quorum.MaxMissing"},
 		}},
 		{"a leave ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsALeave"), []edit{
-			{"protocol/membership/exit.go", "append(s.leases.exits.ListSubjects(), s.position)...", "s.position"},
+			{"protocol/membership/exit.go", "append(v.exits.ListSubjects(), v.position)...", "v.position"},
 		}},
 		{"an eviction ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsAnEviction"), []edit{
-			{"protocol/membership/eviction.go", "excluded = append(excluded, s.leases.exits.ListSubjects()...)", ""},
+			{"protocol/membership/evictionvote.go", "excluded = append(excluded, v.exits.ListSubjects()...)", ""},
 		}},
 		{"a step back ignores a refusal", detectByTest("protocol/membership", "TestLeaverRefusesAStepBack"), []edit{
 			{"rules/lease/exit.go", "t.RefusalCount == 0 && ", ""},
 		}},
 		{"an unused reservation never ends", detectByTest("protocol/membership", "TestUnusedExitReservationEnds"), []edit{
-			{"protocol/membership/lease.go", "s.leases.exits.NoteHeartbeat(request.Sender.Position(), now)", ""},
+			{"protocol/membership/grantor.go", "g.voter.exits.NoteHeartbeat(request.Sender.Position(), now)", ""},
 		}},
 		{"successor that is catching up counts as a voter", detectByTest("rules/voting", "TestMayStepBack"), []edit{
 			{"rules/voting/stepback.go", "member.IsSuccessor && member.IsCaughtUp", "member.IsSuccessor"},

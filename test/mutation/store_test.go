@@ -52,7 +52,7 @@ func init() {
 			{"storage/store/recover.go", " && l.parser.isEndOfEntries(cataloged.dataEnd)", ""},
 		}},
 		{"gateway waits for its hung disk", detectByTest("testing/sim", "TestGatewayWithHungDiskReadsFromTheGroup"), []edit{
-			{"protocol/replication/localread.go", "results.Pop(localReadTimeout)", "results.Pop(sched.Forever)"},
+			{"protocol/replica/localread.go", "results.Pop(localReadTimeout)", "results.Pop(sched.Forever)"},
 		}},
 		{"bad block stops the prune log", detectByTest("storage/prunelog", "TestBadBlockStartsTheNextFile"), []edit{
 			{"storage/prunelog/badblocks.go", "elapsed < badBlockTimeout", "true"},

@@ -6,13 +6,13 @@ func init() {
 			{"peer/rpc/queuedelay.go", "retryDelayFactor = 8", "retryDelayFactor = 0"},
 		}},
 		{"requests for summaries have no window", detectByTest("testing/sim", "TestLateSummariesLimitTheUnansweredRequests"), []edit{
-			{"protocol/replication/requestwindow.go", "minRequestCount = 4", "minRequestCount = 4096"},
+			{"protocol/summary/requestwindow.go", "minRequestCount = 4", "minRequestCount = 4096"},
 		}},
-		{"late replies widen the window", detectByTest("protocol/replication", "TestRequestWindow"), []edit{
-			{"protocol/replication/requestwindow.go", "isLate || len(w.waiting) == 0", "len(w.waiting) == 0"},
+		{"late replies widen the window", detectByTest("protocol/summary", "TestRequestWindow"), []edit{
+			{"protocol/summary/requestwindow.go", "isLate || len(w.waiting) == 0", "len(w.waiting) == 0"},
 		}},
-		{"a request's size does not count in the window", detectByTest("protocol/replication", "TestRequestWindow"), []edit{
-			{"protocol/replication/requestwindow.go", "1 + next.countQueries()/queriesPerSlot", "1"},
+		{"a request's size does not count in the window", detectByTest("protocol/summary", "TestRequestWindow"), []edit{
+			{"protocol/summary/requestwindow.go", "1 + next.countQueries()/queriesPerSlot", "1"},
 		}},
 		{"a sudden queue stalls every peer", detectByTest("peer/rpc", "TestSuddenQueueStallsNoPeer"), []edit{
 			{"peer/rpc/stall.go", "reference != nil", "false"},

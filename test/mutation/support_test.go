@@ -2,6 +2,6 @@ package mutation
 
 func init() {
 	registerMutations("support", []mutation{
-		{"status ignores the support", detectByTest("testing/sim", "TestJoinerGivesAStaleSideNoAbsentQuorum"), []edit{{"server/node/status.go", "case !standing.HasSupport(n.runtime.Now()):", "case false:"}}},
+		{"status ignores the support", detectByTest("testing/sim", "TestJoinerGivesAStaleSideNoAbsentQuorum"), []edit{{"server/node/status.go", "case !localState.HasSupport(n.runtime.Now()):", "case false:"}}},
 	})
 }

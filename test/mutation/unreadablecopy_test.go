@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("unreadablecopy", []mutation{
 		{"a copy with read errors counts as destroyed", detectByTest("testing/sim", "TestLastCopyThatNobodyCanFetch"), []edit{
-			{"protocol/replication/unfetchable.go", "result.answer == nil || !result.answer.IsCorrupt", "result.answer == nil"},
+			{"protocol/replication/difference.go", "result.Answer == nil || !result.Answer.IsCorrupt", "result.Answer == nil"},
 		}},
 		{"a corrupt copy counts as unreadable", detectByTest("testing/sim", "TestLastCopyThatNobodyCanFetch"), []edit{
 			{"protocol/replication/summary.go", "IsCorrupt: isCorrupt,", "IsCorrupt: isCorrupt && false,"},

@@ -29,15 +29,15 @@ func init() {
 		}},
 		{"unknown returner is ignored", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
 		{"report omits nearby evictions", detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
-			{"protocol/membership/publish.go", "view.evicted = c.evicted", ""},
+			{"protocol/membership/memberview/change.go", "view.Evicted = c.Evicted", ""},
 		}},
 		{"silent holder confirms a first tenure", detectByTest("rules/voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"rules/voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
-		{"absent vote outlasts its lease", detectByTest("testing/sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"protocol/replication/read.go", " || latest.LeasedAt != standing.LeasedAt", ""}}},
+		{"absent vote outlasts its lease", detectByTest("testing/sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"protocol/replica/read.go", " || latest.LeasedAt != localState.LeasedAt", ""}}},
 		{"nearby members revive a resolved holder", detectByTest("testing/sim", "TestResolvedHolderIsNotAdoptedFromNearbyMembers"), []edit{
 			{"protocol/replication/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
 		}},
 		{"unconfirmed newcomer completes a cell", detectByTest("testing/sim", "TestForgottenNewcomersGiveNoAbsentVote/lapse false"), []edit{
-			{"protocol/replication/reconcile.go", " || c.standing.Unconfirmed.Overlaps(keys)", ""},
+			{"protocol/replication/reconcile.go", " || c.localState.Unconfirmed.Overlaps(keys)", ""},
 		}},
 		{"list from a restored disk covers a source", detectByTest("testing/sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
 			{"protocol/replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},

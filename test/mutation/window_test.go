@@ -4,7 +4,7 @@ func init() {
 	const p2p = "peer/p2p"
 	registerMutations("window", []mutation{
 		{"a circuit has no send window", detectByTest(p2p, "TestHeartbeatWaitsBehindOneWindowAtMost"), []edit{
-			{p2p + "/send.go", "isWindowed := c.isWindowedLocked(item.lane, now)", "isWindowed := false"},
+			{p2p + "/send.go", "isWindowed := c.isWindowedLocked(item.lane, size, now)", "isWindowed := false"},
 		}},
 		{"a send window ignores the delay", detectByTest(p2p, "TestSendWindowFillsThePathAndBoundsItsQueue"), []edit{
 			{p2p + "/window.go", "float64(target-delay)", "float64(target)"},

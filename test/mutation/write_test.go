@@ -11,20 +11,22 @@ func init() {
 			{"core/quorum/quorum.go", "Write = 5", "Write = 4"},
 		}},
 		{"no view recheck after the fsync", detectByTest("testing/sim", "TestVoteIsCheckedAfterDiskAccess/receipt, group changes"), []edit{
-			{"protocol/replication/write.go", "status = s.decideReceipt(header.Key, header.Group)",
-				"if !isSameGroup || !standing.MayGiveReceipt(s.Runtime.Now(), record.Span(header.Key)) { status = wire.StatusNotVoting }"},
+			{"protocol/replica/write.go", "status, creditBytes := s.storeClientRecords(",
+				"localState := s.Membership.GetLocalState()\n_, isSameGroup := localState.MatchGroup(record.Span(header.Key), header.Group)\nstatus, creditBytes := s.storeClientRecords("},
+			{"protocol/replica/write.go", "status = s.decideReceipt(header.Key, header.Group)",
+				"if !isSameGroup || !localState.MayGiveReceipt(s.Runtime.Now(), record.Span(header.Key)) { status = wire.StatusNotVoting }"},
 		}},
 		{"no hash check before a receipt", detectByTest("testing/sim", "TestReceiptNeedsMatchingHash"), []edit{
-			{"protocol/replication/write.go", "record.ComputeKey(data) != header.Key", "false"},
+			{"protocol/replica/write.go", "record.ComputeKey(data) != header.Key", "false"},
 		}},
 		{"no verification of forwarded receipts", detectByTest("testing/sim", "TestForwardedReceiptsNeedValidTags/invalid"), []edit{
-			{"protocol/replication/forward.go", "s.authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag)", "message != nil"},
+			{"protocol/coordinator/forward.go", "s.Authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag)", "message != nil"},
 		}},
 		{"a tag is valid in both directions", detectByTest("core/pairwise", "TestTagBindsAuthorVerifierAndMessage"), []edit{
 			{"core/pairwise/pairwise.go", "[][]byte{author[:], verifier[:], message}", "[][]byte{message}"},
 		}},
 		{"vote without a lease", detectByTest("testing/sim", "TestVotePreconditions/lease"), []edit{
-			{"protocol/membership/standing.go", "s.HasLease(now) && s.Ledger.GetState(keys).MayVote()", "s.Ledger.GetState(keys).MayVote()"},
+			{"protocol/membership/localstate.go", "s.HasLease(now) && s.Ledger.GetState(keys).MayVote()", "s.Ledger.GetState(keys).MayVote()"},
 		}},
 	})
 }

@@ -39,6 +39,8 @@ func AdmitAll(int) error { return nil }
 type Node interface {
 	Recovery
 	Batches
+	// CheckAdmission returns ErrBusy if an upload of size bytes would be refused now, whatever its key. It never blocks.
+	CheckAdmission(size int) error
 	// WriteRecord returns once WriteQuorum members have durably stored item, whose key the caller has verified.
 	// The caller never modifies item.Data afterwards.
 	WriteRecord(item record.Record) (WriteResult, error)
@@ -131,7 +133,7 @@ type Status struct {
 	Position      placement.Position      `json:"position"`
 	RingPositions placement.RingPositions `json:"ring_positions"`
 	State         identity.State          `json:"state"`
-	// Voting is true if the node is active, holds a lease with support (see membership.Standing.HasSupport), has caught up and has a working disk.
+	// Voting is true if the node is active, holds a lease with support (see membership.LocalState.HasSupport), has caught up and has a working disk.
 	Voting bool `json:"voting"`
 	// NotVotingReason is set whenever Voting is false.
 	NotVotingReason string `json:"not_voting_reason,omitempty"`

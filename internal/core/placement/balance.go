@@ -6,12 +6,15 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
 
+// scoreRadius is the number of gaps on each side of a gap that count in its score.
+const scoreRadius = quorum.GroupSize - 1
+
 // ChoosePosition returns the midpoint of a gap in the widest neighborhood of positions.
 func ChoosePosition(positions []Position) Position {
-	return GapShare{}.choosePosition(positions, domainChoice{})
+	return GapShare{}.choosePosition(slices.SortedFunc(slices.Values(positions), Position.Compare), domainChoice{})
 }
 
-// choosePosition is ChoosePosition for the gaps of s. The slots of domains are by ascending position.
+// choosePosition is ChoosePosition for the gaps of s. positions ascend, and the slots of domains are their indexes.
 func (s GapShare) choosePosition(positions []Position, domains domainChoice) Position {
 	var chosen Position
 	switch len(positions) {
@@ -21,11 +24,11 @@ func (s GapShare) choosePosition(positions []Position, domains domainChoice) Pos
 		chosen = positions[0]
 		chosen[0] ^= 0x80
 	default:
-		order, widths := NewRingOf(positions).index.identities, make([]float64, len(positions))
+		order, widths := orderIdentities(positions), make([]float64, len(positions))
 		for rank := range widths {
 			widths[rank] = float64(order.getPoint(rank + 1).subtract(order.getPoint(rank)).w3)
 		}
-		scores := domains.raiseRepairs(s.discountOthers(scoreGaps(widths), order.entries), order.entries)
+		scores := domains.raiseRepairs(s.discountOthers(scoreGaps(widths, nil), order.entries), order.entries)
 		for rank := range scores {
 			scores[rank] *= domains.computeFactor(order.entries, rank)
 		}
@@ -37,11 +40,13 @@ func (s GapShare) choosePosition(positions []Position, domains domainChoice) Pos
 
 // scoreGaps replaces widths with the score of each gap of a ring: its width times the total width of the windows that extend 1 to GroupSize
 // members to each side. The highest score is that of the widest gap in a wide neighborhood.
-func scoreGaps(widths []float64) []float64 {
-	const radius = quorum.GroupSize - 1
-	wrapped := make([]float64, len(widths)+2*radius)
-	for index := range wrapped {
-		wrapped[index] = widths[wrapRank(index-radius, len(widths))]
+// It overwrites scratch, which may be nil.
+func scoreGaps(widths, scratch []float64) []float64 {
+	const radius = scoreRadius
+	wrapped := slices.Grow(scratch[:0], len(widths)+2*radius)[:len(widths)+2*radius]
+	copy(wrapped[radius:], widths)
+	for index := range radius {
+		wrapped[index], wrapped[radius+len(widths)+index] = widths[wrapRank(index-radius, len(widths))], widths[index%len(widths)]
 	}
 	for rank, width := range widths { // Unrolled, so that each sum stays in a register.
 		w := (*[2*radius + 1]float64)(wrapped[rank:])

@@ -34,6 +34,14 @@ var factorsBySpan = func() (factors [preferredSpan + 1]float64) {
 	return factors
 }()
 
+// repairFactors has the factor of a gap by the number of short spans around it.
+var repairFactors = func() (factors [quorum.GroupSize]float64) {
+	for spanCount := range factors {
+		factors[spanCount] = math.Pow(repairFactor, float64(spanCount))
+	}
+	return factors
+}()
+
 // measureSpan returns the shortest span, up to preferredSpan, of a member whose neighbor at each offset isSameDomain or not.
 // It looks at no more than neighborCount others on each side.
 func measureSpan(neighborCount int, isSameDomain func(offset int) bool) int {
@@ -95,16 +103,30 @@ func (c domainChoice) raiseRepairs(scores []float64, entries []ringEntry) []floa
 	}
 	// latestRanks has 1 + the ranks of the last members of each domain, the earliest first.
 	latestRanks := make([][MaxDomainMemberCount]int32, c.domainCount+1)
-	for rank := range len(entries) + quorum.GroupSize - 1 {
+	// steps has, by rank, the change in the number of short spans around the next gap. Few domains make those too frequent to branch on.
+	steps := make([]int8, len(entries)+quorum.GroupSize-1)
+	for rank := range steps {
 		domain := c.bySlot[entries[wrapRank(rank, len(entries))].slot]
-		firstRank := int(latestRanks[domain][0]) - 1
-		copy(latestRanks[domain][:], latestRanks[domain][1:])
-		latestRanks[domain][MaxDomainMemberCount-1] = int32(rank + 1)
-		if rank-firstRank < quorum.GroupSize && firstRank >= 0 && firstRank < len(entries) && domain != 0 && domain != c.newcomer {
-			for gapRank := firstRank; gapRank < rank; gapRank++ {
-				scores[wrapRank(gapRank, len(entries))] *= repairFactor
-			}
+		latest := &latestRanks[domain]
+		firstRank := int(latest[0]) - 1
+		latest[0], latest[1] = latest[1], int32(rank+1)
+		if firstRank >= 0 && firstRank < len(entries) {
+			step := countIf(rank-firstRank < quorum.GroupSize) & countIf(domain != 0) & countIf(domain != c.newcomer)
+			steps[firstRank] += step
+			steps[rank] -= step
 		}
 	}
+	var spanCount int8
+	for rank, step := range steps {
+		spanCount += step
+		scores[wrapRank(rank, len(entries))] *= repairFactors[spanCount]
+	}
 	return scores
+}
+
+func countIf(condition bool) int8 {
+	if condition {
+		return 1
+	}
+	return 0
 }

@@ -46,13 +46,11 @@ func (x *positionIndex) rebuild(members []Holder) *positionIndex {
 	count, ringCount := len(members), len(x.rings)
 	next := &positionIndex{
 		positions: make([]Position, count), prefixes: make([]RingPrefixes, count), rings: make([]ringOrder, ringCount),
-		identities: ringOrder{entries: make([]ringEntry, count), suffixes: make([]uint256, count)},
 	}
 	for slot, member := range members {
-		point := toUint256(member.Position)
 		next.positions[slot], next.prefixes[slot] = member.Position, member.Prefixes
-		next.identities.entries[slot], next.identities.suffixes[slot] = ringEntry{point.getPrefix(), uint32(slot)}, point
 	}
+	next.identities = orderIdentities(next.positions)
 	if ringCount == 1 {
 		next.rings[0] = next.identities
 		return next
@@ -77,6 +75,16 @@ func (x *positionIndex) rebuild(members []Holder) *positionIndex {
 		next.rings[ringIndex] = x.rings[ringIndex].merge(nextSlots, added, suffixes)
 	}
 	return next
+}
+
+// orderIdentities returns the order of the ascending positions, whose indexes are the slots.
+func orderIdentities(positions []Position) ringOrder {
+	order := ringOrder{entries: make([]ringEntry, len(positions)), suffixes: make([]uint256, len(positions))}
+	for slot, position := range positions {
+		point := toUint256(position)
+		order.entries[slot], order.suffixes[slot] = ringEntry{point.getPrefix(), uint32(slot)}, point
+	}
+	return order
 }
 
 // merge returns the order of added, which it sorts, and of the entries of o that have a slot in nextSlots.

@@ -83,7 +83,7 @@ func (l *Layout) prepareChoice(domain string) domainChoice {
 
 // chooseIdentity regards domains only with one ring, on which a member is at its identity.
 func (l *Layout) chooseIdentity(domains domainChoice) Position {
-	sorted := l.sortPositions() // NewRingOf would sort larger elements.
+	sorted := l.sortPositions()
 	if len(l.planner.rings) > 1 || domains.domainCount == 0 {
 		return l.planner.Share.choosePosition(sorted, domainChoice{})
 	}
@@ -117,7 +117,7 @@ func (l *Layout) BreaksDomainRule(resident Resident) bool {
 		sorted := l.sortPositions()
 		successor, _ := slices.BinarySearchFunc(sorted, resident.Position, Position.Compare)
 		domains.bySlot = l.sortDomains(sorted)
-		return domains.measureGap(NewRingOf(sorted).index.identities.entries, successor-1) <= quorum.GroupSize
+		return domains.measureGap(orderIdentities(sorted).entries, successor-1) <= quorum.GroupSize
 	}
 	for ringIndex, entries := range l.planner.rings {
 		if resident.Prefixes.HasRing(ringIndex) {

@@ -80,7 +80,7 @@ func (p *Planner) choosePrefixes(position Position, assignedCount int, domains d
 	slices.SortStableFunc(ringIndexes, func(a, b int) int { return len(p.rings[a]) - len(p.rings[b]) })
 	prefixes := make([]uint32, len(p.rings))
 	neighbors := NewNeighborTally[uint32](p.memberCount, assignedCount)
-	buffer := make([]float64, p.memberCount)
+	buffer, scratch := make([]float64, p.memberCount), make([]float64, p.memberCount+2*scoreRadius)
 	for _, ringIndex := range ringIndexes[:assignedCount] {
 		entries := p.rings[ringIndex]
 		if len(entries) < 2 {
@@ -91,7 +91,7 @@ func (p *Planner) choosePrefixes(position Position, assignedCount int, domains d
 		for rank, entry := range entries {
 			widths[rank] = float64(entries[wrapRank(rank+1, len(entries))].prefix - entry.prefix)
 		}
-		scores := domains.raiseRepairs(p.Share.discountOthers(scoreGaps(widths), entries), entries)
+		scores := domains.raiseRepairs(p.Share.discountOthers(scoreGaps(widths, scratch), entries), entries)
 		rank := chooseGap(neighbors, entries, scores, domains, random.IntN(len(entries)))
 		width := entries[wrapRank(rank+1, len(entries))].prefix - entries[rank].prefix
 		neighbors.AddGap(listGapNeighbors(entries, rank))

@@ -66,6 +66,7 @@ func hashHeldList(keys []record.Key, digests []Digest, held Bitmap) listHash {
 
 func (c *Challenge) buildMessage(prover placement.Position, heldList listHash, checkpoints []NotaryCheckpoint) []byte {
 	message := slices.Concat([]byte(proofDomain), c.Network[:], c.Pruner[:], prover[:], c.Nonce[:], heldList[:])
+	message = slices.Grow(message, len(c.Group)*len(prover)+len(checkpoints)*NotaryCheckpointSize)
 	for index := range c.Group {
 		message = append(message, c.Group[index][:]...)
 	}

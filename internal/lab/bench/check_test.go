@@ -126,6 +126,7 @@ func TestBlockedRangeHasFiveProversAndSurplus(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		blocked.setFinalRing(buildRing(listHolders(nodes), planNewcomers(listHolders(nodes), sizes[1])))
 		if !blocked.firstRange.Contains(minFirstCellEnd) || sizes[2] == 1 && blocked.firstRange.First != (record.Key{}) || !blocked.keys.Covers(blocked.firstRange) {
 			t.Errorf("%v: first range %v must start at key zero and lie within the blocked keys %v", sizes, blocked.firstRange, blocked.keys)
 		}

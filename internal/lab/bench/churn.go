@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
@@ -145,21 +146,34 @@ func (b Churn) measureFaults(ctx context.Context, c *cluster, foreground traffic
 		return err
 	}
 	_, _, err = s.runTraffic(ctx, "final_", foreground, func() error { return b.measureRecovery(ctx, c, lastFaultAt) })
-	if err != nil {
+	if err := errors.Join(err, c.reportEvictionsOfRunningNodes()); err != nil {
 		return err
 	}
 	_, err = s.readMissingKeys(ctx, "final_", b.getMissingReadRate(), func() error { return sleep(ctx, b.Duration/20) })
-	return errors.Join(err, c.checker.finishLoad())
+	if err := errors.Join(err, c.checker.finishLoad()); err != nil {
+		return err
+	}
+	return b.waitForDeferredRepairs(ctx, c, lastFaultAt)
+}
+
+// waitForDeferredRepairs waits for the seventh copies that replace those of the destroyed nodes. Every eviction is over, so the longest repair delay bounds that.
+func (b Churn) waitForDeferredRepairs(ctx context.Context, c *cluster, lastFaultAt time.Time) error {
+	s, maxDelay := c.session, time.Duration(voting.MaxRepairDelay.Hours()*float64(b.Hour))
+	timeout := maxDelay + b.getRecoveryTimeout()
+	goal := fmt.Sprintf("the repair delay of up to %v has ended", maxDelay)
+	if _, err := s.waitWithTimeout(ctx, timeout, goal, c.listRunning(), checkSynchronized); err != nil {
+		return err
+	}
+	s.report.Add("final_repair_scaled_minutes", 60*time.Since(lastFaultAt).Seconds()/b.Hour.Seconds())
+	return nil
 }
 
 // measureRecovery waits until the surplus is gone, and then measures the cost of the load alone.
 // It fails if a node raises a possible-loss alarm, which only the authority could end.
 func (b Churn) measureRecovery(ctx context.Context, c *cluster, lastFaultAt time.Time) error {
-	s, nodes, timeout := c.session, c.listRunning(), b.getRecoveryTimeout()
-	waitContext, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %v", timeout))
-	defer cancel()
+	s, nodes := c.session, c.listRunning()
 	isRecovered := requireAll(checkSynchronizedOrDeferred, checkVoting, requireMemberCount(len(nodes)), checkReclaimed)
-	_, err := s.waitUntil(waitContext, "the surplus is reclaimed", nodes, func(current *node, status api.Status) error {
+	_, err := s.waitWithTimeout(ctx, min(s.options.Timeout, b.getRecoveryTimeout()), "the surplus is reclaimed", nodes, func(current *node, status api.Status) error {
 		status.Synchronized = status.Synchronized || findPossibleLoss(status) != ""
 		return isRecovered(current, status)
 	})
@@ -193,7 +207,7 @@ func (b Churn) getRecoveryTimeout() time.Duration {
 	return max(recoveryHourCount*b.Hour, minRecoveryTimeout)
 }
 
-// checkSynchronizedOrDeferred accepts deferred cells, which are no surplus. The final verification waits for their copies.
+// checkSynchronizedOrDeferred accepts deferred cells, which are no surplus. waitForDeferredRepairs waits for their copies.
 func checkSynchronizedOrDeferred(current *node, status api.Status) error {
 	status.Deferred = nil
 	return checkSynchronized(current, status)

@@ -76,7 +76,7 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.removeDirectory(directory)) }()
+	defer func() { err = errors.Join(err, s.saveLogs(directory), s.removeDirectory(directory)) }()
 	s.printProgress("starting %d nodes in %s", options.nodeCount, directory)
 	startContext, cancel := context.WithTimeout(ctx, s.options.Timeout)
 	defer cancel()
@@ -93,10 +93,15 @@ func (s *session) runOnCluster(ctx context.Context, options clusterOptions, meas
 		return err
 	}
 	defer func() { err = errors.Join(err, processes.Down()) }()
-	return s.runOnProcesses(ctx, processes, func(c *cluster) error {
-		c.capacityBytes = computeCapacityBytes(options.nodeCount)
+	var started *cluster
+	err = s.runOnProcesses(ctx, processes, func(c *cluster) error {
+		started, c.capacityBytes = c, computeCapacityBytes(options.nodeCount)
 		return measure(c)
 	})
+	if err != nil && started != nil {
+		err = errors.Join(err, describeExits(started.listNodes(devnet.ProcessRunning, devnet.ProcessPaused)))
+	}
+	return err
 }
 
 // runOnProcesses calls measure with a new workload for the running nodes of processes, and verifies the final state.
@@ -153,7 +158,7 @@ func (c *cluster) registerNodes(descriptions []devnet.Node, err error) ([]*node,
 		}
 		added := &node{
 			name: description.Name, gateway: description.Gateway, client: gatewayClient, position: description.Position, prefixes: description.RingPositions.GetPrefixes(),
-			dataDirectory: description.DataDirectory, profiler: description.Profiler, pid: description.PID,
+			dataDirectory: description.DataDirectory, profiler: description.Profiler, pid: description.PID, logPath: description.LogFile,
 		}
 		c.nodes, c.states[added] = append(c.nodes, added), devnet.ProcessRunning
 	}

@@ -48,10 +48,18 @@ type emulatedHost struct {
 // runOnEmulatedMachines starts the founders of setup, admits newcomerCount further nodes, and calls run with both.
 func (s *session) runOnEmulatedMachines(setup FullSize, newcomerCount int, run func(machines, *identity.Network, []*node, []*node) error) (err error) {
 	m := &emulatedMachines{session: s, hardware: setup.getHardware(), hour: setup.Hour}
+	if err := emulation.AdoptOrphans(); err != nil {
+		return err
+	}
 	if m.network, err = emulation.NewNetwork(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, m.close()) }()
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, describeExits(m.nodes))
+		}
+		err = errors.Join(err, m.close())
+	}()
 	s.printProgress("starting %d emulated machines in %s", setup.NodeCount+newcomerCount, s.directory)
 	network, err := m.createDevnet(setup, newcomerCount)
 	if err != nil {
@@ -132,6 +140,9 @@ func (m *emulatedMachines) runDevnetCommand(index int, arguments ...string) erro
 	descriptions, err := share.FindNodes(current.name)
 	if err != nil {
 		return err
+	}
+	if pid := descriptions[0].PID; pid != 0 && pid != current.pid {
+		current.exit.watchProcess(pid)
 	}
 	current.pid, current.logPath = descriptions[0].PID, descriptions[0].LogFile
 	// Linux shares the cores equally among sessions, and each node has its own. A kernel without this file does not.
@@ -220,7 +231,7 @@ func (m *emulatedMachines) close() error {
 	err := visitNodes(m.nodes, maxParallelCalls, func(index int, current *node) error {
 		host := m.hosts[index]
 		err := errors.Join(host.SetHardware(emulation.Hardware{}), m.runDevnetCommand(index, string(actionStop), current.name))
-		return errors.Join(err, os.CopyFS(filepath.Join(m.session.directory, "logs"), os.DirFS(filepath.Join(host.devnetDirectory, "logs"))))
+		return errors.Join(err, os.CopyFS(filepath.Join(m.session.directory, logDirectory), os.DirFS(filepath.Join(host.devnetDirectory, logDirectory))))
 	})
 	for _, host := range m.hosts {
 		err = errors.Join(err, host.Close())

@@ -20,7 +20,9 @@ const (
 	maxFullSizeReadMilliseconds = 1000
 	maxSmallReadMilliseconds    = 500
 	smallReadSize               = 64 << 10
-	latencyWindow               = 10 * time.Second
+	// A read of over hugeReadSize needs most of maxFullSizeReadMilliseconds on its two links, and the seed decides how popular such records are.
+	hugeReadSize  = 3_000_000
+	latencyWindow = 10 * time.Second
 	// The load of the target network on each node, per second.
 	readsPerNode, uploadsPerNode = 2, 0.4
 )
@@ -227,6 +229,9 @@ func (s *session) reportFullSizeReads(prefix string, reads *load.Measurement) {
 	smallReads, largeReads := reads.SplitBySize(smallReadSize)
 	s.report.Add(prefix+"small_read_p99_ms", smallReads.ComputeLatency(0.99))
 	s.report.Add(prefix+"large_read_p99_ms", largeReads.ComputeLatency(0.99))
+	_, hugeReads := reads.SplitBySize(hugeReadSize)
+	s.report.Add(prefix+"huge_read_percent", 100*float64(hugeReads.GetRequestCount())/float64(max(reads.GetRequestCount(), 1)))
+	s.report.Add(prefix+"huge_read_p50_ms", hugeReads.ComputeLatency(0.5))
 	s.report.Add(prefix+"worst_read_p99_ms", reads.ComputeWorstLatency(0.99, latencyWindow))
 	if prefix == "" {
 		s.report.promote("read_p99_ms", "small_read_p99_ms", "upload_p99_ms")

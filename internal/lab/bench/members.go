@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,7 +41,12 @@ type Members struct {
 	// ReturnFraction of the joins are returns.
 	ChurnFraction, ReturnFraction float64
 	Duration                      time.Duration
+	// UsesNATTraversal gives every member a public address, so that the node's NAT code caches them all.
+	UsesNATTraversal bool
 }
+
+// IsEmulated reports whether the benchmark needs emulation.Isolate.
+func (m Members) IsEmulated() bool { return m.UsesNATTraversal }
 
 // Validate implements Benchmark.
 func (m Members) Validate() error {
@@ -49,10 +55,17 @@ func (m Members) Validate() error {
 }
 
 func (m Members) run(ctx context.Context, s *session) error {
+	host := netip.MustParseAddr("127.0.0.1")
+	if m.UsesNATTraversal {
+		host = netip.MustParseAddr("3fff::1") // It is reserved for documentation, and public to libp2p.
+		if err := emulation.AddLoopbackAddress(host); err != nil {
+			return err
+		}
+	}
 	s.printProgress("signing the records of %d members and %d departures", m.MemberCount, m.DepartureCount)
 	others, err := population.Start(population.Config{
 		Seed: s.options.Seed, RingCount: cmp.Or(s.options.RingCount, placement.DefaultRingCount),
-		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount, SnapshotCount: m.DayCount, ReturnFraction: m.ReturnFraction,
+		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount, SnapshotCount: m.DayCount, ReturnFraction: m.ReturnFraction, Host: host,
 	})
 	if err != nil {
 		return err
@@ -103,7 +116,7 @@ func (r *membersRun) createNode() error {
 	}
 	config := datadir.Config{
 		Capacity: memberCapacity, Gateway: datadir.GatewayConfig{Listen: gatewayAddress}, Debug: datadir.DebugConfig{PprofListen: r.profilerAddress},
-		Peers: datadir.PeersConfig{Listen: []string{population.ListenAddress}, Bootstrap: []string{r.others.GetBootstrapAddress()}},
+		Peers: datadir.PeersConfig{Listen: []string{r.others.FormatAddress(0)}, Bootstrap: []string{r.others.GetBootstrapAddress()}, NATTraversal: r.UsesNATTraversal},
 	}
 	if err := datadir.Create(r.directory, r.others.NodeKey, config, r.session.options.Tuning); err != nil {
 		return err

@@ -71,7 +71,7 @@ func (r Reclaim) run(ctx context.Context, s *session) error {
 		for index := range r.PausedCount {
 			paused = append(paused, ordered[index*r.NodeCount/r.PausedCount])
 		}
-		blocked := newBlockedRange(buildRing(listHolders(c.listRunning()), planNewcomers(listHolders(c.listRunning()), r.NewcomerCount)), paused)
+		blocked := &blockedRange{paused: paused}
 		if measured, err = c.measureWave(ctx, r.WaveSizes, blocked); err != nil || len(blocked.keys) == 0 {
 			return err
 		}
@@ -111,9 +111,14 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, blocked *blo
 	}
 	measured := &localWave{wave: wave{
 		oldNodes: c.listRunning(), memberCount: sizes.NodeCount + sizes.NewcomerCount, isReclaimed: blocked.requireProvableReclaimed(ctx),
-		startNewcomers: c.newWaveStarter(ctx, newcomers), isPruningHeld: sizes.IsPruningHeld, isLocal: true,
+		isPruningHeld: sizes.IsPruningHeld, isLocal: true,
 	}}
-	measured.computeLeastWork(oldHolders, newcomers, blocked.keys, s.workload.Ledger.ListEntries())
+	measured.startNewcomers = func() ([]*node, time.Time, error) {
+		started, startedAt, err := c.newWaveStarter(ctx, newcomers)()
+		blocked.setFinalRing(buildRing(oldHolders, listHolders(started))) // Another build chooses other rings than the plan.
+		return started, startedAt, err
+	}
+	entries := s.workload.Ledger.ListEntries()
 	_, _, err := s.runTraffic(ctx, "", foreground, func() error {
 		usage, err := c.measureUsage(ctx, "", func() error {
 			return c.recordTimeline(ctx, sizes.TimelinePath, func() error { return s.runWave(ctx, &measured.wave) })
@@ -129,6 +134,7 @@ func (c *cluster) measureWave(ctx context.Context, sizes WaveSizes, blocked *blo
 	if err != nil {
 		return nil, err
 	}
+	measured.computeLeastWork(oldHolders, listHolders(measured.newcomers), blocked.keys, entries)
 	return measured, nil
 }
 

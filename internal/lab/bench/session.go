@@ -93,6 +93,8 @@ func Run(ctx context.Context, name string, benchmark Benchmark, options Options)
 	s.report.AddViolation(benchmark.run(ctx, s))
 	if options.KeepDirectory {
 		s.printProgress("kept %s", directory)
+	} else if len(s.report.Violations) > 0 {
+		s.keepLogs()
 	}
 	s.report.AddViolation(s.removeDirectory(directory))
 	return s.report, nil

@@ -79,15 +79,14 @@ type blockedRange struct {
 	finalRing  *placement.Ring
 }
 
-// newBlockedRange returns the keys that paused block, if finalRing is the placement after the wave.
-func newBlockedRange(finalRing *placement.Ring, paused []*node) *blockedRange {
-	blocked := &blockedRange{paused: paused, finalRing: finalRing}
-	for index, first := range paused {
-		for _, second := range paused[:index] {
-			blocked.keys = blocked.keys.Add(finalRing.FindResponsibility(first.position).Intersect(finalRing.FindResponsibility(second.position))...)
+// setFinalRing sets the placement after the wave, and the keys that the paused nodes block in it.
+func (b *blockedRange) setFinalRing(finalRing *placement.Ring) {
+	b.finalRing = finalRing
+	for index, first := range b.paused {
+		for _, second := range b.paused[:index] {
+			b.keys = b.keys.Add(finalRing.FindResponsibility(first.position).Intersect(finalRing.FindResponsibility(second.position))...)
 		}
 	}
-	return blocked
 }
 
 // planBlockedRange chooses the two old members of the first cell's final group that share the fewest cells.
@@ -111,9 +110,7 @@ func planBlockedRange(oldNodes []*node, newcomerCount int) (*blockedRange, error
 		first[0], second[0] = first[0]^0x80, second[0]^0x80
 		return first.Compare(second)
 	})
-	blocked := newBlockedRange(ring, []*node{members[0], members[len(members)-1]})
-	blocked.firstRange = cell.Range
-	return blocked, nil
+	return &blockedRange{paused: []*node{members[0], members[len(members)-1]}, firstRange: cell.Range}, nil
 }
 
 // findBlockedSurplus returns the blocked keys that are outside the final responsibility of current.

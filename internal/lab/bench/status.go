@@ -15,7 +15,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/lab/bench/load"
-	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 )
 
 const (
@@ -35,6 +34,7 @@ type node struct {
 	profiler      string
 	pid           int
 	logPath       string
+	exit          exitWatcher
 }
 
 // condition returns nil if the node has reached a state, and otherwise says what it lacks.
@@ -71,10 +71,15 @@ func getStatuses(ctx context.Context, nodes []*node) ([]api.Status, error) {
 	})
 }
 
-// waitUntil returns the statuses from a single pass in which every node met isMet.
-// Between passes it polls only one lagging node at a time, so that watching costs the nodes little.
+// waitUntil is waitWithTimeout with Options.Timeout.
 func (s *session) waitUntil(ctx context.Context, goal string, nodes []*node, isMet condition) ([]api.Status, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, s.options.Timeout, fmt.Errorf("timeout of %v", s.options.Timeout))
+	return s.waitWithTimeout(ctx, s.options.Timeout, goal, nodes, isMet)
+}
+
+// waitWithTimeout returns the statuses from a single pass in which every node met isMet.
+// Between passes it polls only one lagging node at a time, so that watching costs the nodes little.
+func (s *session) waitWithTimeout(ctx context.Context, timeout time.Duration, goal string, nodes []*node, isMet condition) ([]api.Status, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %v", timeout))
 	defer cancel()
 	statuses, shortfalls := make([]api.Status, len(nodes)), make([]error, len(nodes))
 	checkNode := func(index int, current *node) (err error) {
@@ -98,8 +103,8 @@ func (s *session) waitUntil(ctx context.Context, goal string, nodes []*node, isM
 			}
 			for checkNode(index, current) != nil {
 				err := sleep(ctx, pollInterval)
-				if err == nil && current.pid != 0 && checkProcess(current.pid) != nil {
-					err = devnet.Node{Name: current.name, LogFile: current.logPath}.DescribeExit()
+				if err == nil && current.pid != 0 {
+					err = checkProcess(current.pid)
 				}
 				if err != nil {
 					return nil, fmt.Errorf("wait until %s: %w: %w", goal, err, describeShortfall(index))

@@ -118,6 +118,8 @@ type entry struct {
 	GatewayPort  int                    `json:"gateway_port"`
 	ProfilerPort int                    `json:"profiler_port"`
 	Bootstrap    []string               `json:"bootstrap,omitempty"`
+	// AllowsCachedProofs is true if the node's filesystem may answer reads from a cache.
+	AllowsCachedProofs bool `json:"allows_cached_proofs,omitempty"`
 	// IsSpare is true for an admitted node that Add has yet to start.
 	IsSpare bool `json:"is_spare,omitempty"`
 }

@@ -18,3 +18,17 @@ func TestDescribeExitQuotesThePanicAfterTheLastRecord(t *testing.T) {
 		t.Errorf("the error has %d bytes and begins with %.300q, expected the last record, the panic and at most 8 KiB", len(text), text)
 	}
 }
+
+func TestDescribeExitHasTheExitStatus(t *testing.T) {
+	cluster := createSleepingCluster(t)
+	if err := cluster.Kill("node-0"); err != nil {
+		t.Fatal(err)
+	}
+	nodes, err := cluster.FindNodes("node-0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if text := nodes[0].DescribeExit().Error(); !strings.HasPrefix(text, "node-0 has exited (signal: killed)") {
+		t.Errorf("the error is %q, expected the signal", text)
+	}
+}

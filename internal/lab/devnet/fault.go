@@ -17,7 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/partition"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
@@ -226,7 +226,7 @@ func (c *Cluster) Discard() error {
 	downErr := c.Down()
 	nodes, err := c.ListAllNodes()
 	for _, node := range nodes {
-		membership.RemoveBootMarker(vfs.OpenMemory(), node.PublicKey)
+		statefile.RemoveBootMarker(vfs.OpenMemory(), node.PublicKey)
 	}
 	return errors.Join(downErr, err)
 }

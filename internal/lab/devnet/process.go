@@ -1,12 +1,10 @@
 package devnet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -115,7 +113,14 @@ func (c *Cluster) spawnNode(node *entry, flags, environment []string, timerSlack
 	if err != nil {
 		return err
 	}
-	defer pidFile.Close()
+	waitForExit := func() {}
+	// The node counts as running until its log has the exit status, because this process shares the lock.
+	defer func() {
+		go func() {
+			waitForExit()
+			_ = pidFile.Close()
+		}()
+	}()
 	if err := unix.Flock(int(pidFile.Fd()), unix.LOCK_EX); err != nil {
 		return err
 	}
@@ -130,7 +135,10 @@ func (c *Cluster) spawnNode(node *entry, flags, environment []string, timerSlack
 	if isNiced {
 		_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, crowdedNiceValue) // It fails if the value is higher already.
 	}
-	go func() { _ = command.Wait() }() // Reaps the child. Its log has the reason for its exit.
+	waitForExit = func() {
+		_ = command.Wait() // ProcessState has the result.
+		appendExitStatus(c.getLogPath(node.Name), command.ProcessState)
+	}
 	_, err = fmt.Fprintln(pidFile, command.Process.Pid)
 	if err = errors.Join(err, os.Rename(pidFile.Name(), c.getPIDPath(node.Name))); err != nil {
 		return errors.Join(err, command.Process.Kill())
@@ -169,20 +177,6 @@ func (c *Cluster) stopNodes(nodes []Node) error {
 		return nil
 	}
 	return c.signalNodes(nodes, ProcessStopped, signalTimeout, syscall.SIGKILL)
-}
-
-// DescribeExit returns the error for a node whose process has ended. It quotes the last record of the node's log and the output after it, such as a panic.
-func (n Node) DescribeExit() error {
-	const maxScannedBytes, maxQuotedBytes = 4 << 20, 4 << 10
-	file, err := os.Open(n.LogFile)
-	if err != nil {
-		return fmt.Errorf("%s has exited: %w", n.Name, err)
-	}
-	defer file.Close()
-	_, _ = file.Seek(-maxScannedBytes, io.SeekEnd) // Fails, and leaves the offset at zero, if the file is shorter.
-	content, _ := io.ReadAll(file)
-	tail := bytes.TrimSpace(content[bytes.LastIndex(content, []byte("\ntime="))+1:])
-	return fmt.Errorf("%s has exited; %s ends with: %s", n.Name, n.LogFile, tail[:min(len(tail), maxQuotedBytes)])
 }
 
 // runParallel calls action for every item and returns the first error.

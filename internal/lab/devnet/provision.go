@@ -71,9 +71,8 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 	}
 	hasCachedReads := !state.IsDistributed && datadir.CheckDeviceReads(c.getPath()) != nil
 	return runParallel(drafts, func(node draft) error {
-		config := state.buildConfig(node.entry)
-		config.Debug.AllowCachedProofs = hasCachedReads
-		if err := datadir.Create(c.getPath(node.Name), node.key, config, node.Tuning); err != nil {
+		node.AllowsCachedProofs = hasCachedReads
+		if err := datadir.Create(c.getPath(node.Name), node.key, state.buildConfig(node.entry), node.Tuning); err != nil {
 			return err
 		}
 		if !state.IsDistributed {
@@ -112,6 +111,6 @@ func (m *manifest) buildConfig(node *entry) datadir.Config {
 			MaxConnections: node.MaxConnections,
 		},
 		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: trustsLocalUsers},
-		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile},
+		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile, AllowCachedProofs: node.AllowsCachedProofs},
 	}
 }

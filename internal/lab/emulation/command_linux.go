@@ -1,7 +1,9 @@
 package emulation
 
 import (
+	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -29,6 +31,14 @@ func Isolate() error {
 		}
 		return syscall.Exec(executable, os.Args, append(os.Environ(), isolationVariable+"=1"))
 	})
+}
+
+// AddLoopbackAddress makes address local to the network namespace of Isolate.
+func AddLoopbackAddress(address netip.Addr) error {
+	if os.Getenv(isolationVariable) == "" {
+		return errors.New("a further loopback address needs a network namespace of its own: call Isolate first")
+	}
+	return runCommandLines("ip link set lo up", fmt.Sprintf("ip address add %s dev lo", address))
 }
 
 // runOnOwnThread calls action on a thread that ends afterwards, so action may change the thread's namespaces.
@@ -61,3 +71,6 @@ func runCommandLines(lines ...string) error {
 	}
 	return nil
 }
+
+// AdoptOrphans makes this process the parent of the daemons that its commands leave, so that it can read their exit statuses.
+func AdoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }

@@ -28,7 +28,7 @@ func drawRecords(count int) (records []record.Record) {
 }
 
 // BenchmarkProofsOnHardDisk reads 400 MB in challenges of 40 MB, alone, beside the uploads of the target's load,
-// and beside the writes of a returner that updates 33 cells a second.
+// beside its reads, and beside the writes of a returner that updates 33 cells a second.
 func BenchmarkProofsOnHardDisk(b *testing.B) {
 	requireNoError := func(err error) {
 		if b.Helper(); err != nil {
@@ -53,6 +53,7 @@ func BenchmarkProofsOnHardDisk(b *testing.B) {
 		keys = append(keys, stored.Key)
 	}
 	requireNoError(opened.Put(quota.PriorityRepair, records))
+	requireNoError(EvictPageCache(device.mountPoint))
 	requireNoError(device.setLimits(DiskLimits{SeeksPerSecond: 150, BytesPerSecond: 150e6}))
 
 	readProofs := func(b *testing.B) {
@@ -75,31 +76,37 @@ func BenchmarkProofsOnHardDisk(b *testing.B) {
 		b.ReportMetric(float64(work.ReadBytes)/1e6/float64(work.ReadSeekCount), "MB/seek")
 	}
 	b.Run("idle", readProofs)
-	runWithWrites := func(name string, interval time.Duration, write func() error) {
+	runWithRequests := func(name string, interval time.Duration, request func() error) {
 		b.Run(name, func(b *testing.B) {
-			var writers sync.WaitGroup
+			var clients sync.WaitGroup
 			var isStopping atomic.Bool
-			var writeCount, writeMilliseconds atomic.Int64
-			writers.Go(func() {
+			var requestCount, requestMilliseconds atomic.Int64
+			clients.Go(func() {
 				for ; !isStopping.Load(); time.Sleep(interval) {
-					writers.Go(func() {
+					clients.Go(func() {
 						startedAt := time.Now()
-						if err := write(); err != nil {
+						if err := request(); err != nil {
 							b.Error(err)
 						}
-						writeCount.Add(1)
-						writeMilliseconds.Add(time.Since(startedAt).Milliseconds())
+						requestCount.Add(1)
+						requestMilliseconds.Add(time.Since(startedAt).Milliseconds())
 					})
 				}
 			})
 			readProofs(b)
 			isStopping.Store(true)
-			writers.Wait()
-			b.ReportMetric(float64(writeMilliseconds.Load())/float64(writeCount.Load()), "ms/write")
+			clients.Wait()
+			b.ReportMetric(float64(requestMilliseconds.Load())/float64(requestCount.Load()), "ms/request")
 		})
 	}
-	runWithWrites("uploads", 400*time.Millisecond, func() error { return opened.Put(quota.PriorityClient, drawRecords(1)) })
-	runWithWrites("return", 30*time.Millisecond, func() error {
+	runWithRequests("uploads", 400*time.Millisecond, func() error { return opened.Put(quota.PriorityClient, drawRecords(1)) })
+	var readCount atomic.Int64
+	runWithRequests("reads", 250*time.Millisecond, func() error {
+		const keyStride = 617 // It is coprime to len(keys), so no record is read twice.
+		_, err := opened.Get(keys[readCount.Add(keyStride)%int64(len(keys))])
+		return err
+	})
+	runWithRequests("return", 30*time.Millisecond, func() error {
 		missed := drawRecords(1)
 		return errors.Join(opened.Put(quota.PriorityRepair, missed), opened.FlushCatalogFor(record.Span(missed[0].Key)))
 	})

@@ -15,6 +15,8 @@ type (
 	Host    struct{}
 )
 
+func AdoptOrphans() error                                  { return errUnsupported }
+func AddLoopbackAddress(netip.Addr) error                  { return errUnsupported }
 func Isolate() error                                       { return errUnsupported }
 func EvictPageCache(string) error                          { return errUnsupported }
 func NewNetwork() (*Network, error)                        { return nil, errUnsupported }

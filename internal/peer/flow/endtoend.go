@@ -31,6 +31,11 @@ func (l *Link) AdmitRequest(byteCount int, deadline sched.Instant) (*Ticket, err
 	return l.AdmitMessage(getChargedBytes(byteCount), deadline)
 }
 
+// CheckRequestAdmission is CheckAdmission for the smallest request.
+func (l *Link) CheckRequestAdmission(deadline sched.Instant) error {
+	return l.CheckAdmission(minChargedBytes, deadline)
+}
+
 // addEndToEndSample takes the least latency for the service time, because an overloaded processor also delays the handlers that peers report as slow.
 func (l *Link) addEndToEndSample(now sched.Instant, sent departure) {
 	w, latency := &l.window, now.Sub(sent.sentAt)
@@ -43,7 +48,7 @@ func (l *Link) hasStandingQueue(now sched.Instant) bool {
 	return l.window.hadWaiters(now) || l.isLate && l.window.latency > 0
 }
 
-// TryHedge reports whether a late request of an end-to-end link may also go to a second peer. While a shared queue grows, all requests are late.
+// TryHedge reports whether a late message may also go to a second peer. While a shared queue grows, all requests are late.
 // So only one at a time may, and any that has been overtaken.
 func (t *Ticket) TryHedge() (isAllowed bool) {
 	l := t.link

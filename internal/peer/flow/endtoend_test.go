@@ -13,6 +13,8 @@ type sharedQueueResult struct {
 	successCount, refusalCount    int
 	maxQueueDelay, maxRefusalTime time.Duration
 	maxAdmissionTime              time.Duration
+	// predictedCount counts the refusals that CheckAdmission has predicted, and falseRefusalCount its errors for admitted requests.
+	predictedCount, falseRefusalCount int
 }
 
 // loadSharedQueue offers loadFactor times the capacity of one queue through 100 end-to-end links, at 15 requests per link and second.
@@ -34,7 +36,13 @@ func loadSharedQueue(t *testing.T, loadFactor float64, slowInterval int) (result
 				counted = &ignored
 			}
 			runtime.Go(func() {
+				prediction := link.CheckRequestAdmission(arrivedAt.Add(18 * time.Second))
 				ticket, err := link.AdmitRequest(4<<10, arrivedAt.Add(18*time.Second))
+				if prediction != nil && err != nil {
+					counted.predictedCount++
+				} else if prediction != nil {
+					counted.falseRefusalCount++
+				}
 				if err != nil {
 					counted.refusalCount, counted.maxRefusalTime = counted.refusalCount+1, max(counted.maxRefusalTime, runtime.Now().Sub(arrivedAt))
 					return
@@ -62,6 +70,12 @@ func TestEndToEndLinksBoundASharedQueue(t *testing.T) {
 	t.Logf("%+v with a capacity of %d", result, capacityCount)
 	if result.successCount < capacityCount*9/10 || result.maxQueueDelay > time.Second || result.maxRefusalTime > time.Second {
 		t.Errorf("got %+v, expected 90%% of %d successes, and a queue and refusals within 1s", result, capacityCount)
+	}
+}
+
+func TestCheckAdmissionPredictsOnlyRefusals(t *testing.T) {
+	if result, _ := loadSharedQueue(t, 2, 0); result.falseRefusalCount > 0 || result.predictedCount < result.refusalCount*9/10 {
+		t.Errorf("got %+v, expected 90%% of the refusals to be predicted, and nothing else", result)
 	}
 }
 

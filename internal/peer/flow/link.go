@@ -150,8 +150,32 @@ func (l *Link) hasRoom(now sched.Instant, ticket *Ticket) bool {
 	return l.window.hasRoom(now, int(initialBytes), initialDelayMargin)
 }
 
-// acceptWaiter refuses ticket, which is the last that the waiting bytes include, unless it is expected to end by its deadline.
+// CheckAdmission returns ErrOverloaded if the queue of the link is so long that a request of byteCount bytes would be refused now.
+// It never blocks, and reserves nothing.
+func (l *Link) CheckAdmission(byteCount int, deadline sched.Instant) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.blockedCount == len(l.waiters) {
+		return nil
+	}
+	now := l.runtime.Now()
+	ticket := Ticket{link: l, totalBytes: byteCount, arrivedAt: now, deadline: deadline}
+	ticket.countWaiting(1)
+	defer ticket.countWaiting(-1)
+	return l.checkDeadline(now, &ticket)
+}
+
+// acceptWaiter refuses ticket unless it passes checkDeadline.
 func (l *Link) acceptWaiter(now sched.Instant, ticket *Ticket) bool {
+	if ticket.refusal = l.checkDeadline(now, ticket); ticket.refusal != nil {
+		ticket.addWaiting(now, -1)
+		ticket.closeLocked(now)
+	}
+	return ticket.refusal == nil
+}
+
+// checkDeadline returns an error unless ticket, which is the last that the waiting bytes include, is expected to end by its deadline.
+func (l *Link) checkDeadline(now sched.Instant, ticket *Ticket) error {
 	linkDelay, groupDelay := l.window.estimateDelay(now), ticket.estimateGroupDelay(now)
 	timeout := ticket.deadline.Sub(now) + now.Sub(ticket.arrivedAt)/graceDivisor
 	switch isSettled := ticket.arrivedAt.Sub(l.window.waitingSince) >= settlingDuration; {
@@ -168,17 +192,12 @@ func (l *Link) acceptWaiter(now sched.Instant, ticket *Ticket) bool {
 		linkDelay, groupDelay = l.window.latency, 0
 	}
 	if max(linkDelay, groupDelay) < timeout {
-		return true
+		return nil
+	} else if linkDelay < groupDelay {
+		return errGroupOverloaded
 	}
-	if linkDelay >= groupDelay {
-		ticket.refusal = fmt.Errorf("%w: %d bytes wait in a queue that delivers %d bytes/s",
-			ErrOverloaded, l.window.inFlightBytes+l.window.waitingBytes, l.window.countBytes(time.Second))
-	} else {
-		ticket.refusal = errGroupOverloaded
-	}
-	ticket.addWaiting(now, -1)
-	ticket.closeLocked(now)
-	return false
+	return fmt.Errorf("%w: %d bytes wait in a queue that delivers %d bytes/s",
+		ErrOverloaded, l.window.inFlightBytes+l.window.waitingBytes, l.window.countBytes(time.Second))
 }
 
 func (l *Link) admitWaiters(now sched.Instant) {

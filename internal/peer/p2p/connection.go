@@ -55,8 +55,10 @@ type connection struct {
 	window sendWindow
 	// rateCheckAt is when isSlowLocked next reads the socket's state. The connection counts as slow before slowUntil.
 	rateCheckAt, slowUntil instant
-	signals                []byte
-	isWriting              bool
+	// uncheckedBytes have been offered to isSlowLocked since its last read.
+	uncheckedBytes int
+	signals        []byte
+	isWriting      bool
 	// writeStartedAt is 0 unless a batch is being written.
 	writeStartedAt instant
 	batchSize      int

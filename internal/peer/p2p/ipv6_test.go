@@ -98,7 +98,7 @@ func TestNodeWithOnlyAnIPv6RelayRaisesAnAlarm(t *testing.T) {
 		{"network without IPv4", ipv6Circuit, ipv6Address, alarmGracePeriod, nil},
 		{"relay with IPv4", relayedAddress, newAddress, alarmGracePeriod, nil},
 	} {
-		members.publicAddresses = map[identity.PublicKey][]multiaddr.Multiaddr{relay: {step.memberAddress}}
+		n.members = newFixedMemberCache(map[identity.PublicKey][]multiaddr.Multiaddr{relay: {step.memberAddress}})
 		n.changeState(func(state *reachability) {
 			state.reservations = map[identity.PublicKey][]multiaddr.Multiaddr{{2}: {step.circuit}}
 		})

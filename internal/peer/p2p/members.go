@@ -17,31 +17,49 @@ import (
 // memberCacheLifetime limits how often requests of peers can cause a scan of the member table.
 const memberCacheLifetime = 5 * time.Second
 
+// addressKinds summarizes the public, direct addresses of a member. Parsed addresses would take most of the cache's memory.
+type addressKinds uint8
+
+const (
+	hasAnyAddress addressKinds = 1 << iota
+	// These are the addresses for which usesIPv4, and mayUseIPv4, holds.
+	hasIPv4
+	mayHaveIPv4
+)
+
 type cachedMember struct {
-	// addressTexts shares its memory with the member's record.
-	addressTexts []string
+	// addressTexts shares its memory with the member's record. publicTexts has the public, direct ones, and is empty for the local node.
+	addressTexts, publicTexts []string
 	// refreshCount is that of the last refresh that listed the member.
 	refreshCount uint32
+	kinds        addressKinds
 }
 
-// memberCache has the present members and their parsed public addresses. A refresh parses only the addresses that have changed.
+func (c *cachedMember) addPublicAddress(text string, address multiaddr.Multiaddr) {
+	c.publicTexts, c.kinds = append(c.publicTexts, text), c.kinds|hasAnyAddress
+	if usesIPv4(address) {
+		c.kinds |= hasIPv4
+	}
+	if mayUseIPv4(address) {
+		c.kinds |= mayHaveIPv4
+	}
+}
+
+// memberCache has the present members and the kinds of their addresses. A refresh parses only the addresses that have changed.
 type memberCache struct {
 	peers    iter.Seq[transport.Peer]
 	localKey identity.PublicKey
 
 	mutex   sync.Mutex // protects the fields below
 	members map[identity.PublicKey]*cachedMember
-	// publicAddresses has the other members with public addresses of their own. Its slices are never modified.
-	publicAddresses map[identity.PublicKey][]multiaddr.Multiaddr
-	refreshCount    uint32
-	expiresAt       instant
+	// kinds is the union of those of members.
+	kinds        addressKinds
+	refreshCount uint32
+	expiresAt    instant
 }
 
 func newMemberCache(peers iter.Seq[transport.Peer], localKey identity.PublicKey) *memberCache {
-	return &memberCache{
-		peers: peers, localKey: localKey,
-		members: map[identity.PublicKey]*cachedMember{}, publicAddresses: map[identity.PublicKey][]multiaddr.Multiaddr{},
-	}
+	return &memberCache{peers: peers, localKey: localKey, members: map[identity.PublicKey]*cachedMember{}}
 }
 
 // lockRefreshed takes mutex, and refreshes the cache if it has expired.
@@ -51,17 +69,12 @@ func (m *memberCache) lockRefreshed() {
 	if now < m.expiresAt && len(m.members) > 0 { // There is no member until the node has loaded its table.
 		return
 	}
-	m.expiresAt = now + memberCacheLifetime
+	m.expiresAt, m.kinds = now+memberCacheLifetime, 0
 	m.refreshCount++
 	for member := range m.peers {
 		m.updateMemberLocked(member)
 	}
-	for key, cached := range m.members {
-		if cached.refreshCount != m.refreshCount {
-			delete(m.members, key)
-			delete(m.publicAddresses, key)
-		}
-	}
+	maps.DeleteFunc(m.members, func(_ identity.PublicKey, cached *cachedMember) bool { return cached.refreshCount != m.refreshCount })
 }
 
 func (m *memberCache) updateMemberLocked(member transport.Peer) {
@@ -70,18 +83,16 @@ func (m *memberCache) updateMemberLocked(member transport.Peer) {
 		cached = &cachedMember{}
 		m.members[member.PublicKey] = cached
 	}
-	hasChanged := !slices.Equal(cached.addressTexts, member.Addresses)
+	if !slices.Equal(cached.addressTexts, member.Addresses) && member.PublicKey != m.localKey {
+		*cached = cachedMember{}
+		for index, text := range member.Addresses {
+			if parsed, _ := parseAddresses(member.Addresses[index : index+1]); len(parsed) > 0 && isPublicDirectAddress(parsed[0]) {
+				cached.addPublicAddress(text, parsed[0])
+			}
+		}
+	}
 	cached.addressTexts, cached.refreshCount = member.Addresses, m.refreshCount
-	if !hasChanged || member.PublicKey == m.localKey {
-		return
-	}
-	addresses, _ := parseAddresses(member.Addresses)
-	addresses = multiaddr.FilterAddrs(addresses, isPublicDirectAddress)
-	if len(addresses) > 0 {
-		m.publicAddresses[member.PublicKey] = addresses
-	} else {
-		delete(m.publicAddresses, member.PublicKey)
-	}
+	m.kinds |= cached.kinds
 }
 
 func (m *memberCache) isMember(key identity.PublicKey) bool {
@@ -94,7 +105,7 @@ func (m *memberCache) isMember(key identity.PublicKey) bool {
 func (m *memberCache) isPrivateNetwork() bool {
 	m.lockRefreshed()
 	defer m.mutex.Unlock()
-	return len(m.members) > 1 && len(m.publicAddresses) == 0
+	return len(m.members) > 1 && m.kinds == 0
 }
 
 // hasSeveralRelays reports whether the member with key advertises more than one relay.
@@ -109,29 +120,42 @@ func (m *memberCache) hasSeveralRelays(key identity.PublicKey) bool {
 	return countRelays(addresses) > 1
 }
 
-// getPublicAddresses returns the public, direct addresses of the member with key. The caller must not modify them.
-func (m *memberCache) getPublicAddresses(key identity.PublicKey) []multiaddr.Multiaddr {
+// getPublicAddresses returns the public, direct addresses of the member with key.
+func (m *memberCache) getPublicAddresses(key identity.PublicKey) (addresses []multiaddr.Multiaddr) {
 	m.lockRefreshed()
 	defer m.mutex.Unlock()
-	return m.publicAddresses[key]
+	if cached := m.members[key]; cached != nil {
+		addresses, _ = parseAddresses(cached.publicTexts)
+	}
+	return addresses
 }
 
-// hasPublicAddress reports whether isMatch accepts a public address of any other member.
-func (m *memberCache) hasPublicAddress(isMatch func(multiaddr.Multiaddr) bool) bool {
+// getAddressKinds describes the result of getPublicAddresses, and parses nothing.
+func (m *memberCache) getAddressKinds(key identity.PublicKey) addressKinds {
 	m.lockRefreshed()
 	defer m.mutex.Unlock()
-	for _, addresses := range m.publicAddresses {
-		if slices.ContainsFunc(addresses, isMatch) {
-			return true
-		}
+	if cached := m.members[key]; cached != nil {
+		return cached.kinds
 	}
-	return false
+	return 0
+}
+
+// hasPublicAddress reports whether any other member has a public address of kind.
+func (m *memberCache) hasPublicAddress(kind addressKinds) bool {
+	m.lockRefreshed()
+	defer m.mutex.Unlock()
+	return m.kinds&kind != 0
 }
 
 // shufflePublicKeys returns the other members that have a public address, in random order.
 func (m *memberCache) shufflePublicKeys() []identity.PublicKey {
 	m.lockRefreshed()
-	keys := slices.AppendSeq(make([]identity.PublicKey, 0, len(m.publicAddresses)), maps.Keys(m.publicAddresses))
+	keys := make([]identity.PublicKey, 0, len(m.members))
+	for key, cached := range m.members {
+		if cached.kinds != 0 {
+			keys = append(keys, key)
+		}
+	}
 	m.mutex.Unlock()
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	return keys

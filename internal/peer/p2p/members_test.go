@@ -19,9 +19,13 @@ const privateAddressText, publicAddressText = "/ip4/192.168.1.2/tcp/7420", "/dns
 
 // newFixedMemberCache returns a cache that never expires, and whose members have publicAddresses.
 func newFixedMemberCache(publicAddresses map[identity.PublicKey][]multiaddr.Multiaddr) *memberCache {
-	cache := &memberCache{members: map[identity.PublicKey]*cachedMember{}, publicAddresses: publicAddresses, expiresAt: math.MaxInt64}
-	for key := range publicAddresses {
+	cache := &memberCache{members: map[identity.PublicKey]*cachedMember{}, expiresAt: math.MaxInt64}
+	for key, addresses := range publicAddresses {
 		cache.members[key] = &cachedMember{}
+		for _, address := range addresses {
+			cache.members[key].addPublicAddress(address.String(), address)
+		}
+		cache.kinds |= cache.members[key].kinds
 	}
 	return cache
 }

@@ -304,12 +304,12 @@ func (t *Transport) GetReachabilityAlarm() error {
 		return nil
 	}
 	t.nat.mutex.Lock()
-	since, ipv6OnlySince, isIPv4 := t.nat.unreachableSince, t.nat.ipv6OnlySince, mayUseIPv4
+	since, ipv6OnlySince, ipv4Kind := t.nat.unreachableSince, t.nat.ipv6OnlySince, mayHaveIPv4
 	if t.nat.state.isPublic() { // Every member of a network without IPv4 is public only by IPv6.
-		isIPv4 = usesIPv4
+		ipv4Kind = hasIPv4
 	}
 	t.nat.mutex.Unlock()
-	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.hasPublicAddress(isIPv4) {
+	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.hasPublicAddress(ipv4Kind) {
 		if len(t.config.AdvertisedAddresses) == 0 {
 			return fmt.Errorf("%w without IPv6: no member with IPv4 acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 				ErrNotReachable, t.config.ListenAddresses)

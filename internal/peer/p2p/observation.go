@@ -61,7 +61,7 @@ func (n *natTraversal) observeIPv4Host(testers []peer.ID, memberCount int) multi
 	candidates := append(extractTesterKeys(testers), n.members.shufflePublicKeys()...)
 	var keys []identity.PublicKey
 	for _, key := range candidates {
-		if len(keys) < memberCount && !slices.Contains(keys, key) && slices.ContainsFunc(n.members.getPublicAddresses(key), mayUseIPv4) {
+		if len(keys) < memberCount && !slices.Contains(keys, key) && n.members.getAddressKinds(key)&mayHaveIPv4 != 0 {
 			keys = append(keys, key)
 		}
 	}

@@ -26,6 +26,8 @@ type reachability struct {
 	failureCount int
 	// reservations has this node's addresses through each of its relays, and nil for a relay that it is still asking.
 	reservations map[identity.PublicKey][]multiaddr.Multiaddr
+	// priorityRelay, unless zero, has not yet answered a request for a new reservation for which claimPriority returned true.
+	priorityRelay identity.PublicKey
 }
 
 func (r *reachability) isPublic() bool  { return len(r.confirmed) > 0 }

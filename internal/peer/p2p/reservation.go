@@ -53,7 +53,7 @@ func (n *natTraversal) keepReservation(ctx context.Context) {
 func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
 	state := n.getState()
 	addCandidate := func(key identity.PublicKey, limit int) {
-		if len(candidates) < limit && len(n.members.getPublicAddresses(key)) > 0 && state.mayUseRelay(key, n.members) && !slices.Contains(candidates, key) {
+		if len(candidates) < limit && n.members.getAddressKinds(key) != 0 && state.mayUseRelay(key, n.members) && !slices.Contains(candidates, key) {
 			candidates = append(candidates, key)
 		}
 	}
@@ -76,13 +76,13 @@ func (n *natTraversal) drawRelayCandidates() (candidates []identity.PublicKey) {
 // mayUseRelay keeps a reservation for a relay that members without IPv6 can dial. A node that is public by IPv6 gains nothing from any other.
 func (r *reachability) mayUseRelay(key identity.PublicKey, members *memberCache) bool {
 	lacksIPv4 := func(relay identity.PublicKey) bool {
-		return !slices.ContainsFunc(members.getPublicAddresses(relay), mayUseIPv4)
+		return members.getAddressKinds(relay)&mayHaveIPv4 == 0
 	}
 	if !lacksIPv4(key) {
 		return true
 	}
 	for other := range r.reservations {
-		if other != key && lacksIPv4(other) && members.hasPublicAddress(mayUseIPv4) {
+		if other != key && lacksIPv4(other) && members.hasPublicAddress(mayHaveIPv4) {
 			return false
 		}
 	}
@@ -100,6 +100,26 @@ func (r *reachability) hasReplacementRelay(key identity.PublicKey, relayAddresse
 	return false
 }
 
+// claimPriority reports whether the request to the relay with key and relayAddresses is sent with frameNoOtherRelay. releasePriority must follow its result.
+// Only one request for a new reservation has priority at a time. Otherwise two relays that accept no connections
+// would both grant one, both refuse its renewal, and be asked again, and the node would never ask a third.
+func (r *reachability) claimPriority(key identity.PublicKey, relayAddresses []multiaddr.Multiaddr) bool {
+	if r.hasReplacementRelay(key, relayAddresses) {
+		return false
+	}
+	isRenewal := len(r.reservations[key]) > 0
+	if !isRenewal && r.priorityRelay == (identity.PublicKey{}) {
+		r.priorityRelay = key
+	}
+	return isRenewal || r.priorityRelay == key
+}
+
+func (r *reachability) releasePriority(key identity.PublicKey) {
+	if r.priorityRelay == key {
+		r.priorityRelay = identity.PublicKey{}
+	}
+}
+
 // useRelay returns once the relay with key has no reservation for this node, and reports whether it has had one. It renews it once per interval.
 func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, interval time.Duration) (wasReserved bool) {
 	var isInUse bool
@@ -111,7 +131,10 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 	if isInUse {
 		return false
 	}
-	defer n.changeState(func(state *reachability) { delete(state.reservations, key) })
+	defer n.changeState(func(state *reachability) {
+		delete(state.reservations, key)
+		state.releasePriority(key)
+	})
 	defer n.transport.setPinned(key, false)
 	for ; !n.transport.isSilentRelay(key); wasReserved = true {
 		// The other reservation and the relays' addresses may have changed since the draw.
@@ -123,7 +146,10 @@ func (n *natTraversal) useRelay(ctx context.Context, key identity.PublicKey, int
 			n.transport.logger.Debug("no reservation at a relay", "relay", key, "error", err)
 			break
 		}
-		n.changeState(func(state *reachability) { state.reservations[key] = addresses })
+		n.changeState(func(state *reachability) {
+			state.reservations[key] = addresses
+			state.releasePriority(key)
+		})
 		n.transport.setPinned(key, true)
 		n.transport.watchRelay(key)
 		for renewAt := readClock() + interval; readClock() < renewAt; {
@@ -160,7 +186,10 @@ func (n *natTraversal) reserve(ctx context.Context, key identity.PublicKey, isRe
 			return nil, nil, err
 		}
 	}
-	if state := n.getState(); !state.hasReplacementRelay(key, relayAddresses) {
+	n.mutex.Lock()
+	hasPriority := n.state.claimPriority(key, relayAddresses)
+	n.mutex.Unlock()
+	if hasPriority {
 		c.sendSignal(frameHeader{frameType: frameNoOtherRelay})
 	}
 	if _, err := client.Reserve(ctx, n.host, peer.AddrInfo{ID: id}); err != nil {

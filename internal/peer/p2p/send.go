@@ -232,7 +232,7 @@ func (c *connection) fillBatchLocked(batch *batch, now instant) {
 		}
 		remainingBytes := getMessageSize(item.message) - item.sentBytes
 		size := min(remainingBytes, maxChunkSize, max(c.batchSize, maxSmallSize))
-		isWindowed := c.isWindowedLocked(item.lane, now)
+		isWindowed := c.isWindowedLocked(item.lane, size, now)
 		if isWindowed {
 			var isAllowed bool
 			if size, isAllowed = c.window.limitChunk(size, now); !isAllowed {

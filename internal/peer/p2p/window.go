@@ -37,15 +37,16 @@ type sendWindow struct {
 	lastSentAt, lastFullAt instant
 }
 
-// isWindowedLocked reports whether the chunks of l count against c.window. Small control messages never wait for it.
-func (c *connection) isWindowedLocked(l lane, now instant) bool {
+// isWindowedLocked reports whether a chunk of l with size bytes counts against c.window. Small control messages never wait for it.
+func (c *connection) isWindowedLocked(l lane, size int, now instant) bool {
 	return c.kind == kindMain && l != tunnelLane && l != selectLane(transport.ClassControl, 0) &&
-		(c.isRelayed || c.streamCount.Load() > 0 || c.isSlowLocked(now))
+		(c.isRelayed || c.streamCount.Load() > 0 || c.isSlowLocked(size, now))
 }
 
-func (c *connection) isSlowLocked(now instant) bool {
-	if now >= c.rateCheckAt {
-		c.rateCheckAt = now + rateCheckInterval
+// isSlowLocked precedes a chunk of size bytes. Less than any window needs no system call, and most connections send only that for minutes.
+func (c *connection) isSlowLocked(size int, now instant) bool {
+	if c.uncheckedBytes += size; now >= c.rateCheckAt && c.uncheckedBytes >= minCheckpointBytes {
+		c.rateCheckAt, c.uncheckedBytes = now+rateCheckInterval, 0
 		state, _ := c.transport.getTCPState(c.socket)
 		if tcpWindow := state.congestionWindow * state.segmentSize; maxUnsentBytes*state.roundTrip > slowDrainTime*time.Duration(tcpWindow) {
 			// The first acknowledgements of a larger window would take seconds. TCP needs a backlog to enlarge its own.

@@ -108,14 +108,14 @@ type Client struct {
 	writeLatency time.Duration
 	// queueDelay is smoothed over all peers.
 	queueDelay  time.Duration
-	unqueued    unqueuedStreak
+	shortDelays shortDelayStreak
 	sharedQueue sharedQueue
 	slowReplies slowReplyMeter
 	unanswered  unansweredCalls
 	// sheddingPingAt is when tryShed last sent a ping, and exemptRefilledAt when its token bucket is full again.
 	sheddingPingAt, exemptRefilledAt sched.Instant
-	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived.
-	lastArrivalAt sched.Instant
+	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived, and silenceEndedAt when one last followed minSilenceDuration without any.
+	lastArrivalAt, silenceEndedAt sched.Instant
 }
 
 // NewClient returns a client for the node with the key self.
@@ -276,10 +276,10 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 		c.sampleBaseRoundTrip(health, elapsed, now)
 	}
 	// Without an idle round trip, a slow reply may as well be from a distant peer.
-	if mayBeQueued := elapsed > health.idleRoundTrip.duration+toleratedQueueDelay; !mayBeQueued || health.idleRoundTrip.sampledAt != 0 {
-		c.observeQueueing(mayBeQueued, now)
+	if delay := elapsed - health.idleRoundTrip.duration; delay <= toleratedQueueDelay || health.idleRoundTrip.sampledAt != 0 {
+		c.observeQueueing(delay, now)
 	}
-	if c.lastArrivalAt = now; isControlMethod(method) {
+	if c.noteArrival(now); isControlMethod(method) {
 		c.sampleQueueDelay(health, elapsed, now)
 	}
 	if isTransfer {

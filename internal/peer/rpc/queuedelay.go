@@ -16,9 +16,11 @@ const (
 	// GetRetryDelay is retryDelayFactor times the congestion, and at most maxRetryDelay.
 	retryDelayFactor = 8
 	maxRetryDelay    = 20 * time.Second
-	// A congestion has ended once minUnqueuedCount requests in a row have shown no queue, and none has shown one for minUnqueuedDuration.
-	minUnqueuedCount    = 6
-	minUnqueuedDuration = time.Second
+	// A delay is short up to toleratedQueueDelay, or 1/shortDelayDivisor of the smoothed one. After minStreakCount short ones in a row,
+	// and no other for minStreakDuration, the smoothed delay falls to the longest of them.
+	shortDelayDivisor = 4
+	minStreakCount    = 6
+	minStreakDuration = time.Second
 	// minSilenceDuration is the time without any reply, ping or heartbeat from which a failed request shows a partition instead of a queue.
 	minSilenceDuration = 5 * time.Second
 )
@@ -52,28 +54,32 @@ func (c *Client) sampleQueueDelay(health *peerHealth, sample time.Duration, now 
 	c.queueDelay += (min(health.idleRoundTrip.addSample(sample, now), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
 }
 
-// unqueuedStreak is the latest sequence of requests whose results showed no queue.
-type unqueuedStreak struct {
-	count int
-	// queuedAt is the end of the last request that may have waited in a queue.
-	queuedAt sched.Instant
+// shortDelayStreak is the latest sequence of requests whose results showed a short queue or none.
+type shortDelayStreak struct {
+	count     int
+	longest   time.Duration
+	startedAt sched.Instant
 }
 
-// addResult reports whether any congestion has ended, given one more request that ended at now.
-func (s *unqueuedStreak) addResult(mayBeQueued bool, now sched.Instant) bool {
-	if mayBeQueued {
-		*s = unqueuedStreak{queuedAt: now}
-		return false
+// addResult takes the queueing delay of a request that ended at now, which is short up to limit. If that completes the streak, it returns the longest delay in it.
+func (s *shortDelayStreak) addResult(delay, limit time.Duration, now sched.Instant) (longest time.Duration, isComplete bool) {
+	if delay > limit {
+		*s = shortDelayStreak{startedAt: now}
+		return 0, false
 	}
-	s.count++
-	return s.count >= minUnqueuedCount && now.Sub(s.queuedAt) >= minUnqueuedDuration
+	s.count, s.longest = s.count+1, max(s.longest, delay)
+	longest, isComplete = s.longest, s.count >= minStreakCount && now.Sub(s.startedAt) >= minStreakDuration
+	if isComplete && longest > toleratedQueueDelay {
+		*s = shortDelayStreak{startedAt: now}
+	}
+	return longest, isComplete
 }
 
-// observeQueueing takes the result of a request of any method, because an idle node sends too few pings and heartbeats for
+// observeQueueing takes the queueing delay of a request of any method, because an idle node sends too few pings and heartbeats for
 // the smoothed delay to fall in time. Single fast replies change nothing: an overloaded network has those too. The caller holds the mutex.
-func (c *Client) observeQueueing(mayBeQueued bool, now sched.Instant) {
-	if c.unqueued.addResult(mayBeQueued, now) {
-		c.queueDelay = min(c.queueDelay, toleratedQueueDelay)
+func (c *Client) observeQueueing(delay time.Duration, now sched.Instant) {
+	if longest, isComplete := c.shortDelays.addResult(delay, max(c.queueDelay/shortDelayDivisor, toleratedQueueDelay), now); isComplete {
+		c.queueDelay = min(c.queueDelay, max(longest, toleratedQueueDelay))
 	}
 }
 
@@ -93,17 +99,26 @@ func (c *Client) observeRequest(sender identity.PublicKey, method wire.Method) {
 		health.probeSentAt = 0 // The peer runs, so its next ping needs no backoff.
 	}
 	if isControlMethod(method) {
-		c.lastArrivalAt = c.runtime.Now()
+		c.noteArrival(c.runtime.Now())
 		health.lastRequestAt = c.lastArrivalAt
 	}
 }
 
+// noteArrival requires the mutex.
+func (c *Client) noteArrival(now sched.Instant) {
+	if now.Sub(c.lastArrivalAt) >= minSilenceDuration {
+		c.silenceEndedAt = now
+	}
+	c.lastArrivalAt = now
+}
+
 // sampleTimeout takes the timeout of such a request for a late reply, if a request of the peer has arrived meanwhile: that one is neither down nor cut off.
-// A queue that exceeds the timeouts gives no other sample. The caller holds the mutex.
+// A queue that exceeds the timeouts gives no other sample. A request from before the end of a silence may have been lost in a partition, and is none.
+// The caller holds the mutex.
 func (c *Client) sampleTimeout(health *peerHealth, sentAt, now sched.Instant) {
-	if health.lastRequestAt > sentAt {
+	if health.lastRequestAt > sentAt && sentAt >= c.silenceEndedAt {
 		c.queueDelay += (min(now.Sub(sentAt), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
-		c.observeQueueing(true, now)
+		c.observeQueueing(sched.Forever, now)
 	}
 }
 
@@ -111,7 +126,7 @@ func (c *Client) sampleTimeout(health *peerHealth, sentAt, now sched.Instant) {
 // nothing has arrived for minSilenceDuration is cut off. The caller holds the mutex.
 func (c *Client) observeFailure(now sched.Instant) {
 	if now.Sub(c.lastArrivalAt) >= minSilenceDuration {
-		c.observeQueueing(false, now)
+		c.observeQueueing(0, now)
 	}
 }
 

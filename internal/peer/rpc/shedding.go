@@ -37,6 +37,10 @@ func (c *Client) EnableShedding(leaseDuration time.Duration) {
 	c.backlogLimit = min(max(leaseDuration/backlogDivisor, minBacklogLimit), maxBacklogLimit)
 }
 
+// IsSaturated reports a congestion at which the node sheds the calls for its clients. Work that frees no CPU time and ends no lapse must then stop:
+// shedding holds the congestion near that limit, so any such work takes the place of clients, catch-ups and evictions.
+func (c *Client) IsSaturated() bool { return c.backlogLimit > 0 && c.GetCongestion() > c.backlogLimit }
+
 // isSheddable reports whether a call of method starts work for a client. The parts of an admitted transfer do not.
 func isSheddable(method wire.Method) bool {
 	switch method {

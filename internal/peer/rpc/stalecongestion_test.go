@@ -32,19 +32,22 @@ func (p *delayingPeer) Call(_ transport.Peer, _ transport.Class, _ transport.Mes
 // See journal/bugs/stale-congestion.md.
 func TestCongestionEndsWithItsCause(t *testing.T) {
 	const idleDelay, queuedDelay, timeout = 100 * time.Millisecond, 900 * time.Millisecond, time.Second
+	const jitter = 100 * time.Millisecond // The idle round trip drifts by 58 ms during the congestion.
 	for _, testCase := range []struct {
 		name   string
 		method wire.Method
 		// delays repeat for 16 requests.
-		delays             []time.Duration
-		isPeerSending      bool
-		expectedCongestion bool
+		delays        []time.Duration
+		isPeerSending bool
+		// The final congestion must be within these bounds.
+		minCongestion, maxCongestion time.Duration
 	}{
-		{"fast writes", wire.MethodWrite, []time.Duration{idleDelay}, false, false},
-		{"fast heartbeats", wire.MethodHeartbeat, []time.Duration{idleDelay}, false, false},
-		{"partition", wire.MethodHeartbeat, []time.Duration{time.Hour}, false, false},
-		{"one slow write in five", wire.MethodWrite, []time.Duration{idleDelay, idleDelay, idleDelay, idleDelay, queuedDelay}, false, true},
-		{"queue beyond the timeout", wire.MethodHeartbeat, []time.Duration{time.Hour}, true, true},
+		{"fast writes", wire.MethodWrite, []time.Duration{idleDelay}, false, 0, 0},
+		{"fast heartbeats", wire.MethodHeartbeat, []time.Duration{idleDelay}, false, 0, 0},
+		{"writes with jitter", wire.MethodWrite, []time.Duration{idleDelay, idleDelay + toleratedQueueDelay + jitter}, false, 0, jitter},
+		{"partition", wire.MethodHeartbeat, []time.Duration{time.Hour}, false, 0, 0},
+		{"one slow write in five", wire.MethodWrite, []time.Duration{idleDelay, idleDelay, idleDelay, idleDelay, queuedDelay}, false, 1, timeout},
+		{"queue beyond the timeout", wire.MethodHeartbeat, []time.Duration{time.Hour}, true, 1, timeout},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			scheduler := simsched.New(1)
@@ -73,9 +76,23 @@ func TestCongestionEndsWithItsCause(t *testing.T) {
 				}
 				final = client.GetCongestion()
 			})
-			if initial == 0 || (final > 0) != testCase.expectedCongestion {
-				t.Errorf("GetCongestion() went from %v to %v, expected a positive start and final congestion = %v", initial, final, testCase.expectedCongestion)
+			if initial == 0 || final < testCase.minCongestion || final > testCase.maxCongestion {
+				t.Errorf("GetCongestion() went from %v to %v, expected a positive start and an end within [%v, %v]", initial, final, testCase.minCongestion, testCase.maxCongestion)
 			}
 		})
+	}
+}
+
+func TestRequestsLostInAPartitionAreNoCongestion(t *testing.T) {
+	const healedAt = sched.Instant(time.Hour)
+	for silence, isExpected := range map[time.Duration]bool{minSilenceDuration / 2: true, minSilenceDuration: false} {
+		client := Client{lastArrivalAt: healedAt.Add(-silence)}
+		client.noteArrival(healedAt)
+		for range 64 {
+			client.sampleTimeout(&peerHealth{lastRequestAt: healedAt}, healedAt.Add(-time.Second), healedAt.Add(time.Second))
+		}
+		if congestion := client.GetCongestion(); (congestion > 0) != isExpected {
+			t.Errorf("GetCongestion() = %v after a silence of %v, expected a positive one: %t", congestion, silence, isExpected)
+		}
 	}
 }

@@ -139,3 +139,13 @@ func (c *Client) CheckHealth(peer *identity.Member, class transport.Class, waiti
 	}
 	return result
 }
+
+// CountResponsive counts the peers that are not stalled.
+func (c *Client) CountResponsive(peers []*identity.Member) (count int) {
+	for _, peer := range peers {
+		if !c.GetHealth(peer).IsStalled {
+			count++
+		}
+	}
+	return count
+}

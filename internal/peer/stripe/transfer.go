@@ -19,9 +19,10 @@ import (
 const (
 	// pollInterval is the longest time between two checks for late peers.
 	pollInterval = 20 * time.Millisecond
-	// A transfer uses one more peer after each minWidenInterval, or widenRoundTripCount round trips if that is longer.
-	minWidenInterval    = 100 * time.Millisecond
-	widenRoundTripCount = 4
+	// A transfer uses one more peer after each minWidenInterval, or this share of a round trip if that is longer.
+	// A read with one peer needs a second as soon as a part is overdue: TCP repeats a lost last segment only after about 4 round trips.
+	minWidenInterval                                 = 100 * time.Millisecond
+	widenRoundTripPercent, readWidenRoundTripPercent = 400, 100 + hedgeMarginPercent
 	// A part on a connection of its own takes one round trip per hop, and is overdue this share of a round trip later at the earliest.
 	hedgeMarginPercent = 75
 	// Up to maxShortRoundTrip, TCP repairs a loss faster than a hedge, so a peer that makes progress keeps its parts.
@@ -91,8 +92,11 @@ func (t *Transfer) Run() bool {
 	if plan.partInterval = t.PartInterval; t.Class == transport.ClassRead && !plan.hedgesOnlySilence {
 		plan.useReadHedging()
 	}
-	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripCount*t.Client.GetBaseRoundTrip())
+	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripPercent*t.Client.GetBaseRoundTrip()/100)
 	if t.Class == transport.ClassRead { // A repeated part of an upload would cross a whole group's links.
+		if plan.connectionCount > 1 { // On one connection, a window of parts takes several round trips without a loss.
+			widenInterval = max(minWidenInterval, readWidenRoundTripPercent*t.Client.GetBaseRoundTrip()/100)
+		}
 		plan.firstHedgeDelay = widenInterval
 	}
 	for {

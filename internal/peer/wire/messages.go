@@ -36,6 +36,8 @@ type Heartbeat struct {
 	NotaryDigest uint32
 	// PredecessorID and EarlierID are the sender's cleanstop.Claim.
 	PredecessorID, EarlierID uint64
+	// HangDuration qualifies DiskFailed, as in lease.DiskReport.
+	HangDuration time.Duration
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -64,6 +66,8 @@ type HeartbeatReply struct {
 	NotaryCheckpoints []proof.NotaryCheckpoint
 	// Testimony is a cleanstop.Testimony about Heartbeat.PredecessorID.
 	Testimony uint8
+	// HangDuration qualifies DiskFailed, as in lease.DiskReport.
+	HangDuration time.Duration
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.
@@ -76,7 +80,7 @@ type Gossip struct {
 	Offered []Version
 	// IsSaveRequired, in a request, asks the receiver to make its table durable before it replies.
 	IsSaveRequired bool
-	// Unconfirmed and IsActivationUnconfirmed, in the reply to such a request, are those of the replier's membership.Standing.
+	// Unconfirmed and IsActivationUnconfirmed, in the reply to such a request, are those of the replier's membership.LocalState.
 	Unconfirmed             record.RangeSet
 	IsActivationUnconfirmed bool
 }
@@ -151,6 +155,8 @@ type Write struct {
 	Origin *Origin
 	// Verifier is the key of the entry node if the write is forwarded, and otherwise zero.
 	Verifier identity.PublicKey
+	// SilentForwarder is nil unless the write is a hedge. It is then the member that got the write first, and that should relay no part.
+	SilentForwarder *placement.Position
 }
 
 // Scatter identifies one transfer of a record of Size bytes in parts of PartSize bytes.
@@ -207,6 +213,8 @@ type Read struct {
 	LastResort bool
 	// SizeLimit is the size above which the receiver returns StatusTooLarge. Zero selects the receiver's own limit, which always applies.
 	SizeLimit uint32
+	// ShouldPrefetch has a receiver that returns StatusTooLarge read the start of the record from its disk meanwhile.
+	ShouldPrefetch bool
 }
 
 // RecordSize is the header of StatusTooLarge.

@@ -9,20 +9,15 @@ package diskhealth
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
-
-// HangTimeout is how long a modification may run before CheckHung reports it.
-const HangTimeout = 20 * time.Second
 
 // Monitor is a vfs.FS that observes every operation on a data directory. It is safe for concurrent use.
 type Monitor struct {
@@ -38,6 +33,8 @@ type Monitor struct {
 	links      map[string]*link
 	probe      probe
 	syncMeter  syncMeter
+	// toleratedUntil is the latest end of a finished modification plus its computeTolerance.
+	toleratedUntil sched.Instant
 }
 
 // Wrap returns a monitor of filesystem, or filesystem itself if it is one.
@@ -68,21 +65,6 @@ func (m *Monitor) WaitForFailure() error {
 	return m.GetFailure()
 }
 
-// CheckHung returns an error while a modification has been running for over HangTimeout. It never blocks.
-func (m *Monitor) CheckHung() error {
-	now := m.runtime.Now()
-	var longest time.Duration
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, startedAt := range m.startTimes {
-		longest = max(longest, now.Sub(startedAt))
-	}
-	if longest > HangTimeout {
-		return fmt.Errorf("a write or fsync has been running for %v, limit %v", longest.Round(time.Second), HangTimeout)
-	}
-	return nil
-}
-
 // IsResourceShortage reports whether err is a lack of file descriptors or memory, which says nothing about the disk.
 func IsResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
@@ -110,8 +92,10 @@ func (m *Monitor) runModification(operation func(startedAt Ticket) error) error 
 	m.startTimes[startedAt] = now
 	m.mutex.Unlock()
 	err := m.observeModification(operation(startedAt))
+	endedAt := m.runtime.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.toleratedUntil = max(m.toleratedUntil, endedAt.Add(computeTolerance(endedAt.Sub(now))))
 	delete(m.startTimes, startedAt)
 	return err
 }

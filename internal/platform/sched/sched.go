@@ -62,3 +62,9 @@ func DrawInt(runtime Runtime, limit int) int {
 func AddJitter(runtime Runtime, duration time.Duration) time.Duration {
 	return duration*3/4 + duration/2000*time.Duration(DrawInt(runtime, 1000))
 }
+
+// AddLateJitter is AddJitter within the last eighth of its range, for periodic work of which only the longest delay matters.
+func AddLateJitter(runtime Runtime, duration time.Duration) time.Duration {
+	longest := duration * 5 / 4
+	return longest - (longest-AddJitter(runtime, duration))/8
+}

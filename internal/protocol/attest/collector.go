@@ -115,7 +115,7 @@ func countSignatures(records []*pendingRecord) (count int) {
 
 // runPass runs a round for each cell of the current view that has some of the ascending records pending.
 func (c *Collector) runPass(pending []*pendingRecord, deadline sched.Instant) {
-	view, tasks := c.Membership.GetStanding().View, sched.NewTaskGroup(c.Runtime, maxConcurrentRounds)
+	view, tasks := c.Membership.GetLocalState().View, sched.NewTaskGroup(c.Runtime, maxConcurrentRounds)
 	for len(pending) > 0 {
 		cell, count := view.Ring.FindCell(record.Range{First: pending[0].key, Last: record.FullRange.Last}), 0
 		for ; count < len(pending) && cell.Range.Contains(pending[count].key); count++ {

@@ -31,11 +31,11 @@ const (
 
 // SignerConfig has the parts of a node that a Signer uses.
 type SignerConfig struct {
-	Runtime     sched.Runtime
-	Authority   identity.PublicKey
-	Key         identity.PrivateKey
-	Store       *store.Store
-	GetStanding func() *membership.Standing
+	Runtime       sched.Runtime
+	Authority     identity.PublicKey
+	Key           identity.PrivateKey
+	Store         *store.Store
+	GetLocalState func() *membership.LocalState
 	// CancelAudits implements the exclusion rule for ascending keys.
 	CancelAudits func(keys ...record.Key)
 	// NoteRefusal reports that the node could not vote for keys, which may start their copy.
@@ -75,11 +75,11 @@ func (s *Signer) HandleAttest(request *wire.Attest) transport.Message {
 	if diskCheck.Finish() != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
-	standing, keys := s.config.GetStanding(), record.Span(request.Keys...)
-	if _, isSameGroup := standing.MatchGroup(keys, request.Group); !isSameGroup {
+	localState, keys := s.config.GetLocalState(), record.Span(request.Keys...)
+	if _, isSameGroup := localState.MatchGroup(keys, request.Group); !isSameGroup {
 		return wire.StatusViewMismatch.NewReply()
 	}
-	if !standing.MayGiveReceipt(s.config.Runtime.Now(), keys) {
+	if !localState.MayGiveReceipt(s.config.Runtime.Now(), keys) {
 		s.config.NoteRefusal(keys)
 		return wire.StatusNotVoting.NewReply()
 	}

@@ -41,7 +41,7 @@ type creator struct {
 // It must follow the report of the store's losses, and precede the node's first message.
 func (s *Service) Start(replicator Replicator) {
 	s.creator = &creator{Service: s, replicator: replicator}
-	if resolved := s.Membership.GetStanding().Ledger.ListResolvedKeys(); len(resolved) > 0 && !s.Store.HasUnreadableData() {
+	if resolved := s.Membership.GetLocalState().Ledger.ListResolvedKeys(); len(resolved) > 0 && !s.Store.HasUnreadableData() {
 		s.creator.isImporting = true
 		s.creator.runPass()
 		s.creator.isImporting = false
@@ -67,7 +67,7 @@ func (c *creator) run() {
 func (c *creator) gatherChanges(delay time.Duration) {
 	deadline := c.Runtime.Now().Add(delay)
 	for c.isRestoring.Load() && c.Runtime.Now() < deadline {
-		if c.isCaughtUp(c.Membership.GetStanding()) {
+		if c.isCaughtUp(c.Membership.GetLocalState()) {
 			return
 		}
 		c.Membership.GetCoverageSignal().Wait(deadline.Sub(c.Runtime.Now()))
@@ -75,25 +75,25 @@ func (c *creator) gatherChanges(delay time.Duration) {
 	sched.Sleep(c.Runtime, deadline.Sub(c.Runtime.Now()))
 }
 
-func (c *creator) isCaughtUp(standing *membership.Standing) bool {
-	return !standing.IsAwaitingTombstones && len(standing.Ledger.ListDueKeys(c.Runtime.Now())) == 0
+func (c *creator) isCaughtUp(localState *membership.LocalState) bool {
+	return !localState.IsAwaitingTombstones && len(localState.Ledger.ListDueKeys(c.Runtime.Now())) == 0
 }
 
 // runPass saves the due checkpoints, and requests the comparisons that further ones need. It reports whether none is left to save.
 func (c *creator) runPass() (isFinished bool) {
-	standing := c.Membership.GetStanding()
+	localState := c.Membership.GetLocalState()
 	var due cellreport.CoverageList
 	var unresolved record.RangeSet
-	if standing.HasDepartures() {
+	if localState.HasDepartures() {
 		defer c.lockLog()()
-		due, unresolved = c.listDueCoverage(standing, standing.Retained)
+		due, unresolved = c.listDueCoverage(localState, localState.Retained)
 	}
 	if len(unresolved) > 0 {
 		c.replicator.CompareCompleteCells(unresolved)
 	}
 	isFinished = c.saveCheckpoints(due, selectCoverable)
 	// A disk that refuses checkpoints must not keep the node from being synchronized.
-	if c.isRestoring.Load() && len(unresolved) == 0 && c.isCaughtUp(standing) && (isFinished || c.mayCreate(standing)) {
+	if c.isRestoring.Load() && len(unresolved) == 0 && c.isCaughtUp(localState) && (isFinished || c.mayCreate(localState)) {
 		c.isRestoring.Store(false)
 	}
 	return isFinished
@@ -101,7 +101,7 @@ func (c *creator) runPass() (isFinished bool) {
 
 // saveCheckpoints reports whether it has saved all of due. The caller holds mutex.
 func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered coverageRule) (isFinished bool) {
-	if len(due) == 0 || !c.mayCreate(c.Membership.GetStanding()) {
+	if len(due) == 0 || !c.mayCreate(c.Membership.GetLocalState()) {
 		return len(due) == 0
 	}
 	isFinished = true
@@ -112,7 +112,7 @@ func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered cov
 				return
 			}
 		}
-	}, c.Membership.GetStanding().Retained)
+	}, c.Membership.GetLocalState().Retained)
 	if err != nil {
 		c.Logger.Warn("cannot save range checkpoints", "cell_count", len(due), "error", err)
 	}
@@ -121,30 +121,30 @@ func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered cov
 
 // listDueCoverage returns the statement to save for each resolved cell in keys without a valid checkpoint of every nearby eviction that
 // it may cover. unresolved has the complete cells that lack one, and need another comparison first. The caller holds mutex.
-func (c *creator) listDueCoverage(standing *membership.Standing, keys record.RangeSet) (due cellreport.CoverageList, unresolved record.RangeSet) {
-	if epoch := standing.Ledger.GetDistrustEpoch(); epoch != c.distrustEpoch {
+func (c *creator) listDueCoverage(localState *membership.LocalState, keys record.RangeSet) (due cellreport.CoverageList, unresolved record.RangeSet) {
+	if epoch := localState.Ledger.GetDistrustEpoch(); epoch != c.distrustEpoch {
 		c.verified, c.distrustEpoch = nil, epoch
 	}
-	c.verified = c.verified.Intersect(standing.Retained)
-	resolved := standing.Ledger.ListResolvedKeys()
-	outdated := standing.Ledger.ListKeys(voting.StateComplete).Subtract(resolved)
-	for _, bounds := range splitAtRings(keys, standing.Ring.GetRingCount()) {
-		nearby := standing.ListEvictedTenures(bounds, 0)
-		if len(nearby) == 0 && standing.GetSnapshot().Floor == 0 {
+	c.verified = c.verified.Intersect(localState.Retained)
+	resolved := localState.Ledger.ListResolvedKeys()
+	outdated := localState.Ledger.ListKeys(voting.StateComplete).Subtract(resolved)
+	for _, bounds := range splitAtRings(keys, localState.Ring.GetRingCount()) {
+		nearby := localState.ListEvictedTenures(bounds, 0)
+		if len(nearby) == 0 && localState.GetSnapshot().Floor == 0 {
 			continue
 		}
 		for _, part := range outdated.Intersect(record.RangeSet{bounds}) {
-			if !c.hasCheckpoint(part, slices.Concat(nearby, standing.ListMarkers())) {
+			if !c.hasCheckpoint(part, slices.Concat(nearby, localState.ListMarkers())) {
 				unresolved = record.AppendRange(unresolved, part)
 			}
 		}
 		var evicted []voting.Tenure
-		for cell := range standing.Ring.SplitCells(resolved.Intersect(record.RangeSet{bounds})) {
-			if c.hasCheckpoint(cell.Range, selectCoverable(standing, cellreport.Coverage{Keys: cell.Range, Evicted: nearby})) {
+		for cell := range localState.Ring.SplitCells(resolved.Intersect(record.RangeSet{bounds})) {
+			if c.hasCheckpoint(cell.Range, selectCoverable(localState, cellreport.Coverage{Keys: cell.Range, Evicted: nearby})) {
 				continue
 			}
 			if evicted == nil {
-				evicted = standing.ListEvictedTenures(bounds, coverageMargin)
+				evicted = localState.ListEvictedTenures(bounds, coverageMargin)
 			}
 			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: evicted})
 		}
@@ -153,16 +153,16 @@ func (c *creator) listDueCoverage(standing *membership.Standing, keys record.Ran
 }
 
 // mayCreate is false on a stale side, whose comparisons miss the records of the other side.
-func (c *creator) mayCreate(standing *membership.Standing) bool {
-	return c.isImporting || standing.HasSupport(c.Runtime.Now())
+func (c *creator) mayCreate(localState *membership.LocalState) bool {
+	return c.isImporting || localState.HasSupport(c.Runtime.Now())
 }
 
 // coverageRule returns what a checkpoint of the node's keys in candidate may cover.
-type coverageRule func(standing *membership.Standing, candidate cellreport.Coverage) []voting.Tenure
+type coverageRule func(localState *membership.LocalState, candidate cellreport.Coverage) []voting.Tenure
 
 // selectCoverable is the coverageRule of a resolved cell. It adds the markers of the membership snapshot.
-func selectCoverable(standing *membership.Standing, candidate cellreport.Coverage) []voting.Tenure {
-	return standing.Ledger.SelectCoverable(candidate.Keys, slices.Concat(candidate.Evicted, standing.ListCoverableMarkers(candidate.Keys)))
+func selectCoverable(localState *membership.LocalState, candidate cellreport.Coverage) []voting.Tenure {
+	return localState.Ledger.SelectCoverable(candidate.Keys, slices.Concat(candidate.Evicted, localState.ListCoverableMarkers(candidate.Keys)))
 }
 
 // hasCheckpoint reports whether valid checkpoints cover each of evicted in all of cell.
@@ -182,7 +182,7 @@ func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool
 
 // createCheckpoint lists the keys of candidate, and keeps those of its evictions that the list covers.
 func (c *creator) createCheckpoint(candidate cellreport.Coverage, selectCovered coverageRule) (created checkpointlog.Checkpoint, isCreated bool) {
-	before := c.Membership.GetStanding()
+	before := c.Membership.GetLocalState()
 	candidate.Evicted = selectCovered(before, candidate)
 	if len(candidate.Evicted) == 0 {
 		return created, false
@@ -192,12 +192,12 @@ func (c *creator) createCheckpoint(candidate cellreport.Coverage, selectCovered 
 }
 
 // listKeys returns the keys of cell, and whether those include every record that the node had to have in before.
-func (c *creator) listKeys(before *membership.Standing, cell record.Range) (keys []record.Key, isWhole bool) {
+func (c *creator) listKeys(before *membership.LocalState, cell record.Range) (keys []record.Key, isWhole bool) {
 	if !c.mayCreate(before) || c.replicator.HasUnfetchableKey(cell) {
 		return nil, false
 	}
 	keys, hasDamaged := c.scanKeys(cell)
 	// A record leaves the index only after a loss, or once it is not retained, and each raises the epoch.
-	isUnchanged := c.Membership.GetStanding().Ledger.GetEpoch() == before.Ledger.GetEpoch()
+	isUnchanged := c.Membership.GetLocalState().Ledger.GetEpoch() == before.Ledger.GetEpoch()
 	return keys, isUnchanged && !hasDamaged
 }

@@ -32,7 +32,7 @@ type recordIndex interface {
 
 // memberTable is the subset of membership.Service that package checkpoint calls.
 type memberTable interface {
-	GetStanding() *membership.Standing
+	GetLocalState() *membership.LocalState
 	HasEstablishedTable() bool
 	GetCoverageSignal() sched.Signal
 }
@@ -73,8 +73,8 @@ func New(config Config) (*Service, error) {
 // IsRestoring reports whether a new or emptied node has yet to save its first checkpoints. Until then, the next disk of its groups
 // must not be replaced. It never blocks.
 func (s *Service) IsRestoring() bool {
-	standing := s.Membership.GetStanding()
-	return s.isRestoring.Load() && (standing.IsAwaitingTombstones || standing.HasDepartures())
+	localState := s.Membership.GetLocalState()
+	return s.isRestoring.Load() && (localState.IsAwaitingTombstones || localState.HasDepartures())
 }
 
 // lockLog loads the log at the first call, so that a start does not wait for it.
@@ -115,9 +115,9 @@ func (s *Service) listIntactKeys(bounds record.Range) []record.Key {
 
 // SaveCheckpoints saves those that are due in keys now. A failure is only logged.
 func (s *Service) SaveCheckpoints(keys record.RangeSet) {
-	if standing := s.Membership.GetStanding(); standing.HasDepartures() {
+	if localState := s.Membership.GetLocalState(); localState.HasDepartures() {
 		defer s.lockLog()()
-		due, _ := s.creator.listDueCoverage(standing, keys)
+		due, _ := s.creator.listDueCoverage(localState, keys)
 		s.creator.saveCheckpoints(due, selectCoverable)
 	}
 }
@@ -125,15 +125,15 @@ func (s *Service) SaveCheckpoints(keys record.RangeSet) {
 // InheritCoverage saves a checkpoint of the evictions for which isCovered is true in a comparison of cell from epoch, unless it has one.
 // A cell that stays incomplete would otherwise lose its checkpoints as its members change.
 func (s *Service) InheritCoverage(cell record.Range, epoch voting.Epoch, isCovered func(voting.Tenure) bool) {
-	standing := s.Membership.GetStanding()
-	covered := slices.DeleteFunc(slices.Concat(standing.ListEvictedTenures(cell, coverageMargin), standing.ListMarkers()), func(tenure voting.Tenure) bool {
+	localState := s.Membership.GetLocalState()
+	covered := slices.DeleteFunc(slices.Concat(localState.ListEvictedTenures(cell, coverageMargin), localState.ListMarkers()), func(tenure voting.Tenure) bool {
 		return !isCovered(tenure)
 	})
 	defer s.lockLog()()
 	if s.creator.hasCheckpoint(cell, covered) {
 		return
 	}
-	s.creator.saveCheckpoints(cellreport.CoverageList{{Keys: cell, Evicted: covered}}, func(before *membership.Standing, _ cellreport.Coverage) []voting.Tenure {
+	s.creator.saveCheckpoints(cellreport.CoverageList{{Keys: cell, Evicted: covered}}, func(before *membership.LocalState, _ cellreport.Coverage) []voting.Tenure {
 		if !before.Ledger.MayInherit(cell, epoch) {
 			return nil
 		}

@@ -8,21 +8,23 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
 
 // findAffected is View.listAffected for the first of newcomers, by a comparison of every panel of view with and without all of them.
 func findAffected(view *View, newcomers ...placement.Position) (affected []placement.Position) {
 	var before []placement.Position
-	for _, member := range view.members {
+	for _, member := range view.Members {
 		if member.State == identity.StateActive && !slices.Contains(newcomers, member.Position()) {
 			before = append(before, member.Position())
 		}
 	}
 	oldRing, newRing := placement.NewRingOf(before), placement.NewRingOf(slices.Concat(before, newcomers))
-	for _, subject := range view.members {
-		if panel := selectPanel(newRing, subject.Position(), 1, nil); slices.Contains(panel, newcomers[0]) {
+	for _, subject := range view.Members {
+		if panel := memberview.SelectPanel(newRing, subject.Position()); slices.Contains(panel, newcomers[0]) {
 			affected = append(affected, subject.Position())
-			affected = append(affected, slices.DeleteFunc(selectPanel(oldRing, subject.Position(), 1, nil), func(old placement.Position) bool { return slices.Contains(panel, old) })...)
+			affected = append(affected, slices.DeleteFunc(memberview.SelectPanel(oldRing, subject.Position()), func(old placement.Position) bool { return slices.Contains(panel, old) })...)
 		}
 	}
 	slices.SortFunc(affected, placement.Position.Compare)
@@ -33,14 +35,14 @@ func TestListAffectedFindsEveryChangedPanel(t *testing.T) {
 	for _, memberCount := range []int{30, 200} {
 		var members []*identity.Member
 		for index := range memberCount {
-			members = append(members, newUnsignedMember(index, 1))
+			members = append(members, fakemember.NewUnsigned(index, 1))
 		}
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
 		for _, index := range []int{0, 1, 2, memberCount / 2, memberCount - 1} {
-			view := newView(members[index], members, placement.NewRing(nil))
-			later := view.listOtherActive()[index/2].Position()
+			view := memberview.New(members[index], members, placement.NewRing(nil))
+			later := view.ListOtherActive()[index/2].Position()
 			var actual []placement.Position
-			for _, member := range view.listAffected([]placement.Position{later}) {
+			for _, member := range view.ListAffected([]placement.Position{later}) {
 				actual = append(actual, member.Position())
 			}
 			slices.SortFunc(actual, placement.Position.Compare)
@@ -62,7 +64,7 @@ func (n *testNetwork) listIndexes(positions []placement.Position, isListed bool)
 }
 
 func (n *testNetwork) sendHeartbeat(sender, receiver int) *wire.HeartbeatReply {
-	reply, err := wire.Decode[wire.HeartbeatReply](n.services[receiver].handleHeartbeat(n.keys[sender], &wire.Heartbeat{Sender: *n.services[sender].GetStanding().Self}))
+	reply, err := wire.Decode[wire.HeartbeatReply](n.services[receiver].grants.handleHeartbeat(n.keys[sender], &wire.Heartbeat{Sender: *n.services[sender].GetLocalState().Self}))
 	if err != nil {
 		n.Fatal(err)
 	}
@@ -88,11 +90,11 @@ func TestActivationNeedsTheAffectedMembersOrAllButFive(t *testing.T) {
 			newcomer := n.addNewcomer(5)
 			n.scheduler.RunFor(2 * time.Second)
 			service := n.services[newcomer]
-			affected := findAffected(service.GetStanding().View, service.position)
+			affected := findAffected(service.GetLocalState().View, service.position)
 			n.isolate(slices.Concat(n.listIndexes(affected, true)[:testCase.affectedCount], n.listIndexes(affected, false)[:testCase.unaffectedCount])...)
 			for _, grantor := range n.services {
 				for index := range testCase.evictedCount {
-					grantor.leases.missedRemovals.addMember(forgeEviction(*newUnsignedMember(100+index, 1)), nil)
+					grantor.grants.missedRemovals.addMember(fakemember.ForgeEviction(*fakemember.NewUnsigned(100+index, 1)), nil)
 				}
 			}
 			var mayActivate bool
@@ -101,11 +103,11 @@ func TestActivationNeedsTheAffectedMembersOrAllButFive(t *testing.T) {
 				n.changeState(newcomer, identity.StateActive)
 			})
 			n.scheduler.RunFor(8 * time.Second)
-			if isConfirmed, isGranted := !service.GetStanding().IsActivationUnconfirmed, n.sendHeartbeat(5, newcomer).Granted; mayActivate != testCase.expected ||
+			if isConfirmed, isGranted := !service.GetLocalState().IsActivationUnconfirmed, n.sendHeartbeat(5, newcomer).Granted; mayActivate != testCase.expected ||
 				isConfirmed != testCase.expected || isGranted != testCase.expected {
 				t.Errorf("may activate = %v, confirmed = %v, grants = %v; expected %v", mayActivate, isConfirmed, isGranted, testCase.expected)
 			}
-			if n.scheduler.RunFor(20 * time.Second); service.GetStanding().IsActivationUnconfirmed {
+			if n.scheduler.RunFor(20 * time.Second); service.GetLocalState().IsActivationUnconfirmed {
 				t.Error("the activation is unconfirmed after the eviction of the silent members")
 			}
 		})
@@ -118,10 +120,10 @@ func TestConcurrentActivationsNeedEveryDisplacedMember(t *testing.T) {
 	var a, b placement.Position
 	var displaced, unaffected []int
 	for attempt := 0; len(displaced) == 0 || len(unaffected) <= maxUnreachedCount; attempt++ {
-		members := append(n.services[0].ListMembers(), newUnsignedMember(4*attempt+1, 1), newUnsignedMember(4*attempt+2, 1))
+		members := append(n.services[0].ListMembers(), fakemember.NewUnsigned(4*attempt+1, 1), fakemember.NewUnsigned(4*attempt+2, 1))
 		a, b = members[len(members)-2].Position(), members[len(members)-1].Position()
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
-		view := newView(members[0], members, placement.NewRing(nil))
+		view := memberview.New(members[0], members, placement.NewRing(nil))
 		own, together := slices.Concat(findAffected(view, a), findAffected(view, b)), slices.Concat(findAffected(view, a, b), findAffected(view, b, a))
 		displaced = slices.DeleteFunc(n.listIndexes(together, true), func(index int) bool { return slices.Contains(own, n.certificates[index].Position) })
 		unaffected = n.listIndexes(together, false)
@@ -137,7 +139,7 @@ func TestConcurrentActivationsNeedEveryDisplacedMember(t *testing.T) {
 	n.changeState(second, identity.StateActive)
 	for _, moment := range []string{"before a restart", "after a restart"} {
 		n.scheduler.RunFor(4 * time.Second)
-		if !n.services[first].GetStanding().IsActivationUnconfirmed && !n.services[second].GetStanding().IsActivationUnconfirmed {
+		if !n.services[first].GetLocalState().IsActivationUnconfirmed && !n.services[second].GetLocalState().IsActivationUnconfirmed {
 			t.Fatalf("%s, both activations are confirmed without member %d", moment, displaced[0])
 		}
 		n.restartAfterPowerLoss(first)
@@ -149,7 +151,7 @@ func TestOnlyPanelMembersSignAnEviction(t *testing.T) {
 	n := startTestNetwork(t, 24)
 	subject := n.certificates[0].Position
 	var panel []placement.Position
-	for _, member := range n.services[1].GetStanding().findPanel(subject, 1) {
+	for _, member := range n.services[1].GetLocalState().ListPanel(subject) {
 		panel = append(panel, member.Position())
 	}
 	// Member 0 keeps its lease from the rest of its panel, so that nobody evicts it.
@@ -168,14 +170,14 @@ func TestActivationDoesNotWaitUntilAnAffectedMemberHasStalled(t *testing.T) {
 	newcomer := n.addNewcomer(5)
 	n.scheduler.RunFor(2 * time.Second)
 	service := n.services[newcomer]
-	n.isolate(n.listIndexes(findAffected(service.GetStanding().View, service.position), true)[0])
+	n.isolate(n.listIndexes(findAffected(service.GetLocalState().View, service.position), true)[0])
 	n.processes[newcomer].Go(func() {
 		if service.MayActivate() {
 			n.changeState(newcomer, identity.StateActive)
 		}
 	})
 	n.scheduler.RunFor(150 * time.Millisecond)
-	if standing := service.GetStanding(); standing.Self.State != identity.StateActive || standing.IsActivationUnconfirmed {
-		t.Errorf("the state is %v and unconfirmed = %v, expected a confirmed activation", standing.Self.State, standing.IsActivationUnconfirmed)
+	if localState := service.GetLocalState(); localState.Self.State != identity.StateActive || localState.IsActivationUnconfirmed {
+		t.Errorf("the state is %v and unconfirmed = %v, expected a confirmed activation", localState.Self.State, localState.IsActivationUnconfirmed)
 	}
 }

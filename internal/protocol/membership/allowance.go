@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 )
 
 // allowanceStepCount is the number of saves in which a revoked key uses its allowance up. A restart forfeits the rest of a step.
@@ -16,22 +17,15 @@ const allowanceStepCount = 64
 // ErrAllowanceUsed means that a revoked key may hand over no more records.
 var ErrAllowanceUsed = errors.New("the revoked key has used its allowance")
 
-// allowanceCharge is an upper bound on the bytes that a revoked key has had stored.
-type allowanceCharge struct {
-	_         struct{} `cbor:",toarray"`
-	PublicKey identity.PublicKey
-	ByteCount int64
-}
-
 // HandOverAllowances limits what each revoked key can store on this disk, across restarts. It has a file of its own,
 // which the operator deletes to renew the allowances.
 type HandOverAllowances struct {
 	logger *slog.Logger
 
 	mutex sched.Mutex // protects the fields below
-	file  *stateFile
+	file  *statefile.File
 	// saved is the content of file. Each of its counts is at least that in usedBytes.
-	saved     []allowanceCharge
+	saved     []statefile.AllowanceCharge
 	usedBytes map[identity.PublicKey]int64
 	isLogged  map[identity.PublicKey]bool
 }
@@ -41,8 +35,8 @@ func loadAllowances(config Config) (*HandOverAllowances, error) {
 		logger: config.Logger, mutex: sched.NewMutex(config.Runtime), file: newStateFile(config, "hand-over"),
 		usedBytes: map[identity.PublicKey]int64{}, isLogged: map[identity.PublicKey]bool{},
 	}
-	state, err := a.file.loadState()
-	if isFatalLoadError(err) {
+	state, err := a.file.LoadState()
+	if statefile.IsFatalLoadError(err) {
 		return nil, err
 	} else if err != nil {
 		a.logger.Warn("skipped a damaged membership file", "error", err)
@@ -63,15 +57,15 @@ func (a *HandOverAllowances) ChargeBytes(publicKey identity.PublicKey, byteCount
 		if !a.isLogged[publicKey] {
 			a.isLogged[publicKey] = true
 			a.logger.Warn("a revoked key has used its hand-over allowance; unless it is stolen, stop this node and delete the file to renew it",
-				"public_key", publicKey, "limit_bytes", limit, "file", a.file.name)
+				"public_key", publicKey, "limit_bytes", limit, "file", a.file.Name)
 		}
 		return ErrAllowanceUsed
 	}
-	isOwn := func(charge allowanceCharge) bool { return charge.PublicKey == publicKey }
+	isOwn := func(charge statefile.AllowanceCharge) bool { return charge.PublicKey == publicKey }
 	if index := slices.IndexFunc(a.saved, isOwn); index < 0 || a.saved[index].ByteCount < usedBytes {
-		charges := append(slices.DeleteFunc(slices.Clone(a.saved), isOwn), allowanceCharge{PublicKey: publicKey, ByteCount: usedBytes + limit/allowanceStepCount})
-		if err := a.file.replaceState(savedState{AllowanceCharges: charges}); err != nil {
-			return fmt.Errorf("save %s: %w", a.file.name, err)
+		charges := append(slices.DeleteFunc(slices.Clone(a.saved), isOwn), statefile.AllowanceCharge{PublicKey: publicKey, ByteCount: usedBytes + limit/allowanceStepCount})
+		if err := a.file.ReplaceState(statefile.State{AllowanceCharges: charges}); err != nil {
+			return fmt.Errorf("save %s: %w", a.file.Name, err)
 		}
 		a.saved = charges
 	}
@@ -85,6 +79,3 @@ func (a *HandOverAllowances) RefundBytes(publicKey identity.PublicKey, byteCount
 	defer a.mutex.Unlock()
 	a.usedBytes[publicKey] -= byteCount
 }
-
-// GetAllowances returns the node's only HandOverAllowances.
-func (s *Service) GetAllowances() *HandOverAllowances { return s.allowances }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
 
 func TestBootstrapPeersThatNeedAProbe(t *testing.T) {
@@ -13,7 +14,7 @@ func TestBootstrapPeersThatNeedAProbe(t *testing.T) {
 		isResponsive, expected bool
 	}{
 		"unknown":    {nil, true, true},
-		"evicted":    {forgeEviction(active), true, true},
+		"evicted":    {fakemember.ForgeEviction(active), true, true},
 		"silent":     {&active, false, true},
 		"responsive": {&active, true, false},
 		"left":       {&identity.Member{State: identity.StateDeparted}, false, false},

@@ -1,23 +1,16 @@
 package membership
 
 import (
-	"fmt"
-
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
-// This file applies the rules of package cleanstop to the table and the standing.
-
-// savedSeal is in each state that a process saves after it has stopped.
-type savedSeal struct {
-	Process cleanstop.Seal `cbor:"1,keyasint"`
-	Ledger  voting.Sealed  `cbor:"2,keyasint"`
-}
+// This file applies the rules of package cleanstop to the table and the local state.
 
 // StoreSummary describes a store that accepts no more records.
 type StoreSummary struct {
@@ -28,12 +21,20 @@ type StoreSummary struct {
 
 // Sealer seals a node's state at a clean stop, and opens that seal at the next start.
 type Sealer struct {
-	service *Service
-	marker  *stateFile
-	boot    bootMarker
+	*nodeContext
+	state     *stateStore
+	directory *memberDirectory
+	publisher *localStatePublisher
+	ledgers   *ledgerUpdater
+	leases    *leaseHolder
+	persister *statePersister
 
-	// The mutex of service protects the fields below.
+	marker *statefile.File
+	boot   statefile.BootMarker
 
+	// mutex protects the fields below.
+
+	restarts cleanstop.Tracker
 	// loaded is the seal of the previous process until OpenSeal, or nil.
 	loaded *cleanstop.Seal
 	// isLatest is true if the boot marker was that of loaded.
@@ -43,46 +44,42 @@ type Sealer struct {
 	finalStore *StoreSummary
 }
 
-// GetSealer returns the node's only Sealer.
-func (s *Service) GetSealer() *Sealer { return s.sealer }
-
 // load durably invalidates the seal of state, and applies it to ledger if it was valid. view is that of state.
-func (s *Sealer) load(state *savedState, view *View, ledger *voting.Ledger) error {
-	removedStamp := s.boot.remove()
-	content, err := s.marker.read()
+func (s *Sealer) load(state *statefile.State, view *View, ledger *voting.Ledger) error {
+	removedStamp := s.boot.Remove()
+	content, err := s.marker.Read()
 	if err != nil || len(content) == 0 {
 		return err
 	}
-	if err := s.marker.account.RetryWithReserve(s.marker.remove); err != nil {
-		return fmt.Errorf("remove %s: %w", s.marker.name, err)
+	if err := s.marker.RemoveStopMarker(); err != nil {
+		return err
 	}
-	sealedStamp, bootStamp := parseStopMarker(content)
+	sealedStamp, bootStamp := statefile.ParseStopMarker(content)
 	s.isLatest = removedStamp != "" && removedStamp == bootStamp
-	isSealed := func(file *stateFile) bool {
-		stamp, err := readStamp(file.fs, file.name)
+	isSealed := func(file *statefile.File) bool {
+		stamp, err := file.ReadStamp()
 		return err == nil && stamp == sealedStamp
 	}
-	service := s.service
-	isNewFounder := state.Authority == nil && service.tableState == lifecycle.TableInitial && service.isFounder[view.Self.Position()]
+	isNewFounder := state.Authority == nil && s.directory.tableState == lifecycle.TableInitial && s.directory.isFounder[view.Self.Position()]
 	switch {
-	case isNewFounder && isSealed(service.state.firstStartFile):
+	case isNewFounder && isSealed(s.state.firstStartFile):
 		s.loaded = new(buildFirstSeal(view))
 		ledger.RestoreSealed(voting.Sealed{}, 0)
-	case state.Seal != nil && service.tableState == lifecycle.TableEstablished && isSealed(service.state.tableFile):
+	case state.Seal != nil && s.directory.tableState == lifecycle.TableEstablished && isSealed(s.state.tableFile):
 		s.loaded = &state.Seal.Process
-		ledger.RestoreSealed(state.Seal.Ledger, service.getHolderExpiry())
+		ledger.RestoreSealed(state.Seal.Ledger, s.ledgers.getHolderExpiry())
 	}
 	return nil
 }
 
 func buildFirstSeal(view *View) cleanstop.Seal {
 	var panel []lease.MemberID
-	for _, member := range view.findPanel(view.Self.Position(), 1) {
+	for _, member := range view.ListPanel(view.Self.Position()) {
 		panel = append(panel, getMemberID(member))
 	}
 	var subjects []placement.Position
-	for _, member := range view.listAffected(nil) {
-		if view.isOnPanel(member.Position()) {
+	for _, member := range view.ListAffected(nil) {
+		if view.IsOnPanel(member.Position()) {
 			subjects = append(subjects, member.Position())
 		}
 	}
@@ -96,9 +93,9 @@ func (s *Sealer) OpenSeal(digestKeys func() cleanstop.KeyDigest) bool {
 		return false
 	}
 	keys := digestKeys()
-	s.service.mutex.Lock()
-	defer s.service.mutex.Unlock()
-	isOpened := s.service.leases.restarts.OpenSeal(*s.loaded, keys, s.isLatest)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isOpened := s.restarts.OpenSeal(*s.loaded, keys, s.isLatest)
 	s.loaded = nil
 	s.publishAwaited()
 	return isOpened
@@ -106,87 +103,82 @@ func (s *Sealer) OpenSeal(digestKeys func() cleanstop.KeyDigest) bool {
 
 // EndVotes ends the node's lease and its grants for the rest of the process.
 func (s *Sealer) EndVotes() {
-	s.service.mutex.Lock()
-	defer s.service.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.isStopped = true
-	s.service.updateStanding(func(standing *Standing) { standing.LeaseExpiry = 0 })
+	s.publisher.updateLocalState(func(localState *LocalState) { localState.LeaseExpiry = 0 })
 }
 
 // Seal saves the member table with a seal. store must be from after EndVotes.
 func (s *Sealer) Seal(store StoreSummary) error {
-	s.service.mutex.Lock()
+	s.mutex.Lock()
 	s.finalStore = &store
-	s.service.mutex.Unlock()
-	if err := s.service.SaveTable(); err != nil {
+	s.mutex.Unlock()
+	if err := s.persister.SaveTable(); err != nil {
 		return err
 	}
-	content, err := prepareStopMarker(s.marker.fs, s.service.state.tableFile.name, s.boot)
-	if err != nil {
-		return err
-	}
-	return s.marker.account.ReplaceFile(s.marker.fs, s.marker.name, content, &s.marker.size)
+	return s.marker.WriteStopMarker(s.state.tableFile, s.boot)
 }
 
-// buildSeal returns nil unless the process has stopped as a present member. The caller holds the mutex of service.
-func (s *Sealer) buildSeal(standing *Standing) *savedSeal {
-	if s.finalStore == nil || !standing.Self.IsPresent() {
+// buildSeal returns nil unless the process has stopped as a present member. The caller holds mutex.
+func (s *Sealer) buildSeal(localState *LocalState) *statefile.Seal {
+	if s.finalStore == nil || !localState.Self.IsPresent() {
 		return nil
 	}
-	leases := &s.service.leases
-	return &savedSeal{
-		Process: leases.restarts.BuildSeal(s.service.heartbeats.processID, s.finalStore.Keys, leases.holder.Basis.Panel),
-		Ledger:  standing.Ledger.Seal(standing.Retained, s.finalStore.Lacking),
+	return &statefile.Seal{
+		Process: s.restarts.BuildSeal(s.processID, s.finalStore.Keys, s.leases.holder.Basis.Panel),
+		Ledger:  localState.Ledger.Seal(localState.Retained, s.finalStore.Lacking),
 	}
 }
 
-// dropClaim is for a node whose disk may be older than its last process. The caller holds the mutex of service.
+// dropClaim is for a node whose disk may be older than its last process. The caller holds mutex.
 func (s *Sealer) dropClaim() {
 	s.loaded = nil
-	s.service.leases.restarts.DropClaim()
+	s.restarts.DropClaim()
 	s.publishAwaited()
 }
 
 // updatePanels must follow the view with a newcomer, and precede its confirmation.
 func (s *Sealer) updatePanels() {
-	s.service.mutex.Lock()
-	defer s.service.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.updatePanelsLocked()
 }
 
 func (s *Sealer) updatePanelsLocked() {
-	view := s.service.GetStanding().View
-	s.service.leases.restarts.UpdatePanels(len(view.findPanel(s.service.position, 1)), view.isOnPanel)
+	view := s.publisher.GetLocalState().View
+	s.restarts.UpdatePanels(len(view.ListPanel(s.position)), view.IsOnPanel)
 }
 
-// addTestimony requires the mutex of service.
+// addTestimony requires mutex.
 func (s *Sealer) addTestimony(from lease.MemberID, testimony cleanstop.Testimony) {
-	restarts := &s.service.leases.restarts
+	restarts := &s.restarts
 	if testimony == cleanstop.TestimonyRefutes && restarts.GetClaim().PredecessorID != 0 {
-		s.service.logger.Warn("another process has run with this key since the disk's last stop", "witness", from.Position)
+		s.logger.Warn("another process has run with this key since the disk's last stop", "witness", from.Position)
 	}
 	if restarts.AddTestimony(from, testimony) {
-		s.service.changeLedger(func(ledger *voting.Ledger) { ledger.DistrustDisk(record.RangeSet{record.FullRange}) })
+		s.publisher.changeLedger(func(ledger *voting.Ledger) { ledger.DistrustDisk(record.RangeSet{record.FullRange}) })
 	}
 }
 
-// finishRound follows a round of heartbeats. The caller holds the mutex of service.
+// finishRound follows a round of heartbeats. The caller holds mutex.
 func (s *Sealer) finishRound() {
-	if s.service.leases.restarts.FinishRound(s.service.hasLease()) {
-		s.service.logger.Info("the panel has confirmed a clean start")
-		s.service.updateStanding(func(standing *Standing) { standing.Ledger.ConfirmSeal() })
+	if s.restarts.FinishRound(s.publisher.hasLease()) {
+		s.logger.Info("the panel has confirmed a clean start")
+		s.publisher.updateLocalState(func(localState *LocalState) { localState.Ledger.ConfirmSeal() })
 	}
 	s.publishAwaited()
 }
 
 func (s *Sealer) getClaim() cleanstop.Claim {
-	s.service.mutex.RLock()
-	defer s.service.mutex.RUnlock()
-	return s.service.leases.restarts.GetClaim()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.restarts.GetClaim()
 }
 
-// publishAwaited updates Standing.IsAwaitingTestimony. The caller holds the mutex of service.
+// publishAwaited updates LocalState.IsAwaitingTestimony. The caller holds mutex.
 func (s *Sealer) publishAwaited() {
-	if isAwaited := s.service.leases.restarts.IsAwaited(); isAwaited != s.service.GetStanding().IsAwaitingTestimony {
-		s.service.updateStanding(func(standing *Standing) { standing.IsAwaitingTestimony = isAwaited })
+	if isAwaited := s.restarts.IsAwaited(); isAwaited != s.publisher.GetLocalState().IsAwaitingTestimony {
+		s.publisher.updateLocalState(func(localState *LocalState) { localState.IsAwaitingTestimony = isAwaited })
 	}
 }

@@ -80,7 +80,7 @@ func TestStolenKeySignsNoDisputedEviction(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := []placement.Position{n.certificates[0].Position}
-	if actual := service.listSigners(&evicted, signerKeys{}, nil); !slices.Equal(actual, expected) {
+	if actual := service.disputes.listSigners(&evicted, signerKeys{}, nil); !slices.Equal(actual, expected) {
 		t.Errorf("listSigners returned %v, expected %v", actual, expected)
 	}
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
 // A node that enters a group or the panels changes their quorums, and a partition or a crash can hide that from other members.
@@ -23,7 +25,7 @@ import (
 //   - It signs no eviction and grants no lease until the members that activation.go defines are aware.
 const maxUnawareCount = quorum.MaxMissing
 
-// confirmationState is what the node keeps between rounds of confirmation.
+// confirmationState is what the node keeps between rounds of confirmation. The mutex of nodeContext protects it.
 type confirmationState struct {
 	// confirming is the unconfirmed keys that the node has not gained anew since the current round began.
 	confirming record.RangeSet
@@ -31,85 +33,126 @@ type confirmationState struct {
 	laterActivations []placement.Position
 	// abstainingUntil is when the last leases end that rest on members which this node's activation displaced from panels.
 	abstainingUntil sched.Instant
-	// silentAffected belongs to the task that calls MayActivate, which takes no lock for it.
-	silentAffected []placement.Position
 }
 
-// markUnconfirmed records what the node gains when next replaces the view of standing. The caller holds mutex.
-func (s *Service) markUnconfirmed(standing *Standing, next *View) {
-	if previous := standing.Self; previous.GetState() != next.Self.GetState() || !slices.Equal(previous.Reach, next.Self.Reach) {
-		gained := next.Responsibility.Subtract(standing.Responsibility)
-		standing.Unconfirmed, s.confirmation.confirming = standing.Unconfirmed.Add(gained...), s.confirmation.confirming.Subtract(gained)
-		standing.IsActivationUnconfirmed, s.confirmation.laterActivations = next.Self.GetState() == identity.StateActive, nil
+// noteMember is for a record that supersedes previous while the node's activation is unconfirmed. The caller holds mutex.
+func (c *confirmationState) noteMember(member, previous *identity.Member) {
+	isActivation := member.GetState() == identity.StateActive && (previous == nil || previous.GetState() != identity.StateActive)
+	if isActivation && !slices.Contains(c.laterActivations, member.Position()) {
+		c.laterActivations = append(c.laterActivations, member.Position())
 	}
 }
 
-func (s *Service) runConfirmations() {
-	changed := s.Subscribe()
-	for backoff := newRetryBackoff(s.network); ; {
-		if standing := s.GetStanding(); standing.IsConfirmed() {
+// markUnconfirmed records what the node gains when next replaces the view of localState. The caller holds mutex.
+func (c *confirmationState) markUnconfirmed(localState *LocalState, next *View) {
+	if previous := localState.Self; previous.GetState() != next.Self.GetState() || !slices.Equal(previous.Reach, next.Self.Reach) {
+		gained := next.Responsibility.Subtract(localState.Responsibility)
+		localState.Unconfirmed, c.confirming = localState.Unconfirmed.Add(gained...), c.confirming.Subtract(gained)
+		localState.IsActivationUnconfirmed, c.laterActivations = next.Self.GetState() == identity.StateActive, nil
+	}
+}
+
+// confirmer announces the node's take-overs and its activation until enough members have saved them.
+type confirmer struct {
+	*nodeContext
+	state        *stateStore
+	confirmation *confirmationState
+	publisher    *localStatePublisher
+	views        *viewBuilder
+	merger       *recordMerger
+	activator    *activator
+}
+
+func (c *confirmer) runConfirmations() {
+	changed := c.publisher.Subscribe()
+	var failed *confirmationRound
+	for backoff := newRetryBackoff(c.network); ; {
+		if localState := c.publisher.GetLocalState(); localState.IsConfirmed() {
+			failed = nil
 			changed.Wait(sched.Forever)
-		} else if s.runConfirmationRound() {
+		} else if failed = c.runConfirmationRound(failed); failed == nil {
 			backoff.Reset()
 		} else {
-			sched.Sleep(s.runtime, backoff.NextDelay())
+			sched.Sleep(c.runtime, backoff.NextDelay())
 		}
 	}
 }
 
 // confirmationRound has the replies to one announcement of the node's record.
 type confirmationRound struct {
-	standing *Standing
+	localState *LocalState
 	// Either set of members can confirm an activation: all of affected, or nearly all of surveyed. Each is nil unless it applies.
 	affected, surveyed []*identity.Member
 	// replies has the answer of each member that has saved the record.
 	replies map[placement.Position]*wire.Gossip
-	// oldCells divides standing.Unconfirmed by the groups without the node, and without the keys that replies report as unconfirmed.
+	// oldCells divides localState.Unconfirmed by the groups without the node, and without the keys that replies report as unconfirmed.
 	// It is nil from such a reply until the next call of applyConfirmations.
 	oldCells []placement.Cell
 	// omittedCount is 1 once a surveyed member that has not replied is known to hold no lease.
 	omittedCount int
 }
 
-// runConfirmationRound reports whether it confirmed everything that was unconfirmed at its start.
-func (s *Service) runConfirmationRound() bool {
-	s.mutex.Lock()
-	standing := s.GetStanding()
-	s.confirmation.confirming = standing.Unconfirmed
-	s.mutex.Unlock()
-	round := confirmationRound{standing: standing, replies: map[placement.Position]*wire.Gossip{}}
-	if standing.IsActivationUnconfirmed && standing.ActiveCount > quorum.PanelSize+1 {
-		round.affected = s.listAffected()
-	} else if standing.IsActivationUnconfirmed {
-		round.surveyed = standing.listSurveyed()
+// runConfirmationRound continues previous, which may be nil. It returns nil if it has confirmed everything that was unconfirmed at its start,
+// and otherwise the failed round.
+func (c *confirmer) runConfirmationRound(previous *confirmationRound) *confirmationRound {
+	c.mutex.Lock()
+	localState := c.publisher.GetLocalState()
+	c.confirmation.confirming = localState.Unconfirmed
+	c.mutex.Unlock()
+	round := confirmationRound{localState: localState, replies: previous.selectValidReplies(localState.View)}
+	if localState.IsActivationUnconfirmed && localState.ActiveCount > quorum.PanelSize+1 {
+		round.affected = c.listAffected()
+	} else if localState.IsActivationUnconfirmed {
+		round.surveyed = localState.ListSurveyed()
 	}
-	fanout, asked := s.client.NewFanout(transport.ClassControl, controlTimeout), map[placement.Position]bool{}
-	request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*standing.Self}, IsSaveRequired: true})
-	for !s.applyConfirmations(&round) {
+	fanout, asked := c.client.NewFanout(transport.ClassControl, controlTimeout), map[placement.Position]bool{}
+	request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*localState.Self}, IsSaveRequired: true})
+	for !c.applyConfirmations(&round) {
 		for _, member := range round.listRequired() {
-			if !asked[member.Position()] {
+			if !asked[member.Position()] && !isFinalReply(round.replies[member.Position()]) {
 				asked[member.Position()] = true
 				fanout.Send(member, request)
 			}
 		}
 		if message, ok := fanout.ReceiveUnlessStalled(round.getReplyTimeout(fanout)); ok {
 			for ; ok; message, ok = fanout.Receive(0) { // Each evaluation visits every cell, and writes wait for the last.
-				s.addConfirmation(&round, message)
+				c.addConfirmation(&round, message)
 			}
-		} else if round.isActivationKnown() || !s.relaxActivation(&round) {
-			return false
+		} else if round.isActivationKnown() || !c.relaxActivation(&round) {
+			return &round
 		}
 	}
-	return true
+	return nil
+}
+
+// selectValidReplies returns the replies that count in the next round, which has view. r may be nil.
+//
+// A member that has saved the record stays aware of it, so the replies need not be simultaneous. In a network in which some member is
+// always paused, they rarely are. A reply is valid for one record of each side, and only if the replier's panel was merged.
+func (r *confirmationRound) selectValidReplies(view *View) map[placement.Position]*wire.Gossip {
+	if r == nil || r.affected == nil || r.localState.Self != view.Self {
+		return map[placement.Position]*wire.Gossip{}
+	}
+	replies := maps.Clone(r.replies)
+	maps.DeleteFunc(replies, func(position placement.Position, _ *wire.Gossip) bool {
+		replier := view.GetMember(position)
+		return replier == nil || replier != r.localState.GetMember(position)
+	})
+	return replies
+}
+
+// isFinalReply reports whether reply, which may be nil, is from a confirmed member. Its next reply would count the same.
+func isFinalReply(reply *wire.Gossip) bool {
+	return reply != nil && len(reply.Unconfirmed) == 0 && !reply.IsActivationUnconfirmed
 }
 
 // relaxActivation follows the last reply that round can expect. It moves on to the next way to confirm the activation, and reports whether there is one.
-func (s *Service) relaxActivation(round *confirmationRound) bool {
+func (c *confirmer) relaxActivation(round *confirmationRound) bool {
 	if round.surveyed == nil {
-		round.surveyed = round.standing.listSurveyed()
+		round.surveyed = round.localState.ListSurveyed()
 		return round.surveyed != nil
 	}
-	if round.omittedCount > 0 || !s.mayOmitOneMore(round.standing.View, round.listUnaware(round.surveyed)) {
+	if round.omittedCount > 0 || !c.activator.mayOmitOneMore(round.localState.View, round.listUnaware(round.surveyed)) {
 		return false
 	}
 	round.omittedCount = 1
@@ -117,19 +160,19 @@ func (s *Service) relaxActivation(round *confirmationRound) bool {
 }
 
 // listAffected is View.listAffected with every change of the table. It never returns nil.
-func (s *Service) listAffected() []*identity.Member {
-	s.mutex.Lock()
-	s.flushView()
-	view, laterActivations := s.GetStanding().View, slices.Clone(s.confirmation.laterActivations)
-	s.mutex.Unlock()
-	return append([]*identity.Member{}, view.listAffected(laterActivations)...)
+func (c *confirmer) listAffected() []*identity.Member {
+	c.mutex.Lock()
+	c.views.flushView()
+	view, laterActivations := c.publisher.GetLocalState().View, slices.Clone(c.confirmation.laterActivations)
+	c.mutex.Unlock()
+	return append([]*identity.Member{}, view.ListAffected(laterActivations)...)
 }
 
-func (s *Service) addConfirmation(round *confirmationRound, message rpc.Reply) {
+func (c *confirmer) addConfirmation(round *confirmationRound, message rpc.Reply) {
 	reply, _ := rpc.Decode[wire.Gossip](message)
 	// A later step of this node may have overtaken the request. Any other newer record, such as an eviction, confirms nothing.
 	if reply == nil || !reply.Unconfirmed.IsValid() || len(reply.Members) > gossipPageSize || slices.ContainsFunc(reply.Members, func(newer identity.Member) bool {
-		return newer.Position() == s.position && (newer.Incarnation != round.standing.Self.Incarnation || !newer.IsPresent())
+		return newer.Position() == c.position && (newer.Incarnation != round.localState.Self.Incarnation || !newer.IsPresent())
 	}) {
 		return
 	}
@@ -139,15 +182,15 @@ func (s *Service) addConfirmation(round *confirmationRound, message rpc.Reply) {
 	}
 	if round.affected != nil && !wasKnown {
 		// The reply has the replier's panel. A concurrent newcomer on it displaces a further member.
-		if _, _ = s.merge(reply.Members, originPulled, nil); round.isActivationKnown() {
-			round.affected = s.listAffected()
+		if _, _ = c.merger.merge(reply.Members, originPulled, nil); round.isActivationKnown() {
+			round.affected = c.listAffected()
 		}
 	}
 }
 
 // getReplyTimeout is short while a survey could replace the last affected members.
 func (r *confirmationRound) getReplyTimeout(fanout *rpc.Fanout) time.Duration {
-	if r.surveyed == nil && r.standing.ActiveCount <= maxSurveyedCount && !r.isActivationKnown() && r.countUnawareAffected() <= maxUnreachedCount {
+	if r.surveyed == nil && r.localState.ActiveCount <= memberview.MaxSurveyedCount && !r.isActivationKnown() && r.countUnawareAffected() <= maxUnreachedCount {
 		return fanout.LimitOptionalWait(surveyDelay)
 	}
 	return controlTimeout
@@ -162,15 +205,15 @@ func (r *confirmationRound) listUnaware(members []*identity.Member) []*identity.
 func (r *confirmationRound) listRequired() []*identity.Member {
 	required := slices.Concat(r.affected, r.surveyed)
 	for _, cell := range r.oldCells {
-		required = append(required, r.standing.GetMembers(cell.Group)...)
+		required = append(required, r.localState.GetMembers(cell.Group)...)
 	}
 	return required
 }
 
 func (r *confirmationRound) findOldCells() {
 	var holders []placement.Holder
-	for _, member := range r.standing.members {
-		holder, isHolder := toHolder(member)
+	for _, member := range r.localState.Members {
+		holder, isHolder := memberview.ToHolder(member)
 		if reply := r.replies[holder.Position]; isHolder && reply != nil && len(reply.Unconfirmed) > 0 {
 			if holder.Reach == nil {
 				holder.Reach = record.RangeSet{record.FullRange}
@@ -178,18 +221,18 @@ func (r *confirmationRound) findOldCells() {
 			holder.Reach = holder.Reach.Subtract(reply.Unconfirmed)
 			isHolder = len(holder.Reach) > 0
 		}
-		if isHolder && holder.Position != r.standing.Self.Position() {
+		if isHolder && holder.Position != r.localState.Self.Position() {
 			holders = append(holders, holder)
 		}
 	}
-	r.oldCells = slices.Collect(r.standing.Ring.Derive(holders).SplitCells(r.standing.Unconfirmed))
+	r.oldCells = slices.Collect(r.localState.Ring.Derive(holders).SplitCells(r.localState.Unconfirmed))
 }
 
 // listUnawareKeys returns the keys with too many old members that have not replied.
 func (r *confirmationRound) listUnawareKeys() (keys record.RangeSet) {
 	for _, cell := range r.oldCells {
 		unaware := slices.DeleteFunc(slices.Clone(cell.Group), func(position placement.Position) bool { return r.replies[position] != nil })
-		if len(unaware) > maxUnawareCount || !r.standing.Revocations.AllowsUnawareMembers(cell.Range, len(unaware)) {
+		if len(unaware) > maxUnawareCount || !r.localState.Revocations.AllowsUnawareMembers(cell.Range, len(unaware)) {
 			keys = record.AppendRange(keys, cell.Range)
 		}
 	}
@@ -213,26 +256,26 @@ func (r *confirmationRound) isActivationKnown() bool {
 }
 
 // applyConfirmations publishes what round has confirmed so far, and reports whether it has nothing left to confirm.
-func (s *Service) applyConfirmations(round *confirmationRound) bool {
-	if round.oldCells == nil && len(round.standing.Unconfirmed) > 0 {
+func (c *confirmer) applyConfirmations(round *confirmationRound) bool {
+	if round.oldCells == nil && len(round.localState.Unconfirmed) > 0 {
 		round.findOldCells()
 	}
 	unaware, isActivationKnown := round.listUnawareKeys(), round.isActivationKnown()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	confirmed := s.confirmation.confirming.Subtract(unaware)
-	s.confirmation.confirming = s.confirmation.confirming.Subtract(confirmed)
-	current := s.GetStanding()
-	isActivationConfirmed := isActivationKnown && current.IsActivationUnconfirmed && current.Self == round.standing.Self
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	confirmed := c.confirmation.confirming.Subtract(unaware)
+	c.confirmation.confirming = c.confirmation.confirming.Subtract(confirmed)
+	current := c.publisher.GetLocalState()
+	isActivationConfirmed := isActivationKnown && current.IsActivationUnconfirmed && current.Self == round.localState.Self
 	if isActivationConfirmed {
-		s.confirmation.abstainingUntil, s.confirmation.laterActivations = s.runtime.Now().Add(s.network.LeaseDuration()), nil
+		c.confirmation.abstainingUntil, c.confirmation.laterActivations = c.runtime.Now().Add(c.network.LeaseDuration()), nil
 	}
 	if len(confirmed) > 0 || isActivationConfirmed {
-		s.updateStanding(func(standing *Standing) {
-			standing.Unconfirmed = standing.Unconfirmed.Subtract(confirmed)
-			standing.IsActivationUnconfirmed = standing.IsActivationUnconfirmed && !isActivationConfirmed
+		c.publisher.updateLocalState(func(localState *LocalState) {
+			localState.Unconfirmed = localState.Unconfirmed.Subtract(confirmed)
+			localState.IsActivationUnconfirmed = localState.IsActivationUnconfirmed && !isActivationConfirmed
 		})
-		s.state.requestSave()
+		c.state.requestSave()
 	}
 	return len(unaware) == 0 && isActivationKnown
 }

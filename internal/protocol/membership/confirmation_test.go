@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
 // addNewcomer starts a joining member just after the member at neighborIndex, and returns its index.
@@ -23,7 +25,7 @@ func (n *testNetwork) changeState(index int, state identity.State) {
 	next := *n.services[index].getSelf()
 	next.State = state
 	n.services[index].signSelf(next)
-	n.services[index].publishView()
+	n.services[index].views.publishView()
 }
 
 // isolate cuts the members at indexes off from all others.
@@ -47,7 +49,7 @@ func (n *testNetwork) restartAfterPowerLoss(index int) {
 
 func (n *testNetwork) expectUnconfirmed(moment string, index int, expected bool) {
 	n.Helper()
-	if actual := n.services[index].GetStanding().Unconfirmed.Contains(record.Key(n.certificates[index].Position)); actual != expected {
+	if actual := n.services[index].GetLocalState().Unconfirmed.Contains(record.Key(n.certificates[index].Position)); actual != expected {
 		n.Errorf("%s, member %d has its own position unconfirmed = %v, expected %v", moment, index, actual, expected)
 	}
 }
@@ -81,8 +83,8 @@ func TestTakeOverNeedsFiveOfTheOldGroup(t *testing.T) {
 			n.expectUnconfirmed("after a restart", newcomers[0], testCase.isUnconfirmed)
 			heal()
 			n.scheduler.RunFor(8 * time.Second)
-			if standing := n.services[newcomers[0]].GetStanding(); !standing.IsConfirmed() {
-				t.Errorf("after the heal, keys %v and activation = %v are unconfirmed", standing.Unconfirmed, standing.IsActivationUnconfirmed)
+			if localState := n.services[newcomers[0]].GetLocalState(); !localState.IsConfirmed() {
+				t.Errorf("after the heal, keys %v and activation = %v are unconfirmed", localState.Unconfirmed, localState.IsActivationUnconfirmed)
 			}
 		})
 	}
@@ -93,12 +95,12 @@ func TestConfirmedTakeOverSurvivesPowerLoss(t *testing.T) {
 	newcomer := n.addNewcomer(5)
 	n.scheduler.RunFor(2 * time.Second)
 	n.changeState(newcomer, identity.StateActive)
-	if !n.scheduler.RunUntil(time.Second, func() bool { return n.services[newcomer].GetStanding().IsConfirmed() }) {
+	if !n.scheduler.RunUntil(time.Second, func() bool { return n.services[newcomer].GetLocalState().IsConfirmed() }) {
 		t.Fatal("the take-over is unconfirmed after a second without faults")
 	}
 	awareCount := 0
 	for index := 2; index <= 8; index++ {
-		if n.restartAfterPowerLoss(index); n.services[index].GetStanding().ActiveCount == 13 {
+		if n.restartAfterPowerLoss(index); n.services[index].GetLocalState().ActiveCount == 13 {
 			awareCount++
 		}
 	}
@@ -179,12 +181,12 @@ func TestShortPanelDoesNotSplitTheNetwork(t *testing.T) {
 func TestNewcomersDoNotHideNearbyMembers(t *testing.T) {
 	n := startTestNetwork(t, 20)
 	key := record.Key(n.certificates[5].Position)
-	expected := n.services[5].GetStanding().ListNearby(key, nil)
+	expected := n.services[5].GetLocalState().ListNearby(key, nil)
 	for range 10 {
 		n.addNewcomer(5)
 	}
 	n.scheduler.RunFor(2 * time.Second)
-	nearby := n.services[5].GetStanding().ListNearby(key, nil)
+	nearby := n.services[5].GetLocalState().ListNearby(key, nil)
 	if len(nearby) != len(expected)+10 || !slices.Contains(nearby, expected[len(expected)-1]) {
 		t.Errorf("%d members are nearby, expected the %d earlier ones and 10 newcomers", len(nearby), len(expected))
 	}
@@ -199,9 +201,9 @@ func TestJoinerCatchesUpAfterLapsedLease(t *testing.T) {
 	n.processes[newcomer].Resume()
 	n.scheduler.RunFor(time.Second)
 	n.changeState(newcomer, identity.StateActive)
-	standing := n.services[newcomer].GetStanding()
-	if !n.hasLease(newcomer) || standing.MayVote(n.processes[newcomer].Now(), standing.Responsibility[0]) {
-		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(newcomer), standing.Ledger.IsCatchingUp())
+	localState := n.services[newcomer].GetLocalState()
+	if !n.hasLease(newcomer) || localState.MayVote(n.processes[newcomer].Now(), localState.Responsibility[0]) {
+		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(newcomer), localState.Ledger.IsCatchingUp())
 	}
 }
 
@@ -228,5 +230,56 @@ func TestEvictedMemberIsFoundByMembersThatItDoesNotKnow(t *testing.T) {
 	n.scheduler.RunFor(30 * time.Second)
 	if actual := n.getState(founderCount, 0); actual != identity.StateJoining || !n.hasLease(0) {
 		t.Errorf("the evicted member is %s with lease = %v, expected joining with a lease", actual, n.hasLease(0))
+	}
+}
+
+// Two sets of 6 affected members are cut off in turn. No single round has enough replies.
+func TestConfirmationsOfSeveralRoundsAddUp(t *testing.T) {
+	for _, testCase := range []struct {
+		name string
+		// betweenRounds runs for each member of the second set, which has replied, while both sets are cut off.
+		betweenRounds func(n *testNetwork, newcomer, replier int)
+		isConfirmed   bool
+	}{
+		{"no change", func(*testNetwork, int, int) {}, true},
+		{"the newcomer has a new record", func(n *testNetwork, newcomer, _ int) { n.changeState(newcomer, identity.StateActive) }, false},
+		{"the repliers have new records", func(n *testNetwork, newcomer, replier int) {
+			n.changeState(replier, identity.StateActive)
+			n.services[newcomer].storeMember(n.services[replier].getSelf())
+			n.services[newcomer].views.publishView()
+		}, false},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			const setSize = maxUnreachedCount + 2
+			n := startTestNetwork(t, 40)
+			newcomer := n.addNewcomer(5)
+			n.scheduler.RunFor(2 * time.Second)
+			service := n.services[newcomer]
+			affected := n.listIndexes(findAffected(service.GetLocalState().View, service.position), true)
+			first, second := affected[:setSize], affected[setSize:][:setSize]
+			heal := n.isolate(first...)
+			n.changeState(newcomer, identity.StateActive)
+			n.scheduler.RunFor(3 * time.Second)
+			n.isolate(second...)
+			for _, replier := range second {
+				testCase.betweenRounds(n, newcomer, replier)
+			}
+			heal()
+			if n.scheduler.RunFor(5 * time.Second); service.GetLocalState().IsActivationUnconfirmed == testCase.isConfirmed {
+				t.Errorf("IsActivationUnconfirmed = %t, expected %t", testCase.isConfirmed, !testCase.isConfirmed)
+			}
+		})
+	}
+}
+
+// A round without affected members merges no panel, so it can miss a concurrent newcomer.
+func TestRepliesWithoutMergedPanelsCountInOneRound(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	localState := n.services[0].GetLocalState()
+	for expectedCount, affected := range [][]*identity.Member{nil, {}} {
+		round := confirmationRound{localState: localState, affected: affected, replies: map[placement.Position]*wire.Gossip{n.certificates[1].Position: {}}}
+		if actualCount := len(round.selectValidReplies(localState.View)); actualCount != expectedCount {
+			t.Errorf("with affected = %#v, %d replies stay valid, expected %d", affected, actualCount, expectedCount)
+		}
 	}
 }

@@ -23,7 +23,7 @@ func startWithoutThreeFounders(t *testing.T) *testNetwork {
 		n.startMember(index)
 	}
 	n.scheduler.RunFor(time.Minute)
-	if view := n.services[0].GetStanding(); view.JoiningCount != firstStartMemberCount-len(n.file.Founders) {
+	if view := n.services[0].GetLocalState(); view.JoiningCount != firstStartMemberCount-len(n.file.Founders) {
 		t.Fatalf("member 0 knows %d joining members, expected all later ones", view.JoiningCount)
 	}
 	return n

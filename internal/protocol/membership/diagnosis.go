@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
@@ -42,24 +43,36 @@ func (c *contactHistory) addReply(reply rpc.Reply, now sched.Instant) {
 	}
 }
 
+// statusReporter describes the node and its alarms to operators and to the authority.
+type statusReporter struct {
+	*nodeContext
+	snapshots  *snapshotStore
+	directory  *memberDirectory
+	publisher  *localStatePublisher
+	merger     *recordMerger
+	own        *ownRecordWriter
+	leases     *leaseHolder
+	heartbeats *heartbeater
+}
+
 // ListAlarms returns the conflicts over the node's identity.
-func (s *Service) ListAlarms() (alarms []string) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.leases.isDuplicated {
+func (r *statusReporter) ListAlarms() (alarms []string) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.leases.isDuplicated {
 		alarms = append(alarms, duplicateProcessText)
 	}
-	if s.table.isKeyRevoked(s.key.Public()) && s.getSelf().State != identity.StateRevoked {
+	if r.directory.table.IsKeyRevoked(r.key.Public()) && r.directory.getSelf().State != identity.StateRevoked {
 		alarms = append(alarms, "the authority has revoked this node's key under another certificate; create a new node, and have it admitted")
 	}
-	if err := s.checkNotVoid(s.getSelf(), nil); err != nil {
+	if err := r.checkNotVoid(r.directory.getSelf(), nil); err != nil {
 		alarms = append(alarms, err.Error())
 	}
-	if other := s.findOtherPosition(); other != nil {
+	if other := r.directory.findOtherPosition(); other != nil {
 		alarms = append(alarms, describeSharedKey(other.Position()))
 	}
-	if key := s.conflictingKey.Load(); key != nil && !s.hasLease() {
-		alarms = append(alarms, describePositionConflict(s.position, *key))
+	if key := r.merger.conflictingKey.Load(); key != nil && !r.publisher.hasLease() {
+		alarms = append(alarms, describePositionConflict(r.position, *key))
 	}
 	return alarms
 }
@@ -69,26 +82,69 @@ func describePositionConflict(position placement.Position, key identity.PublicKe
 }
 
 // ExplainMissingLease returns the cause for a node that has no lease.
-func (s *Service) ExplainMissingLease() string {
+func (r *statusReporter) ExplainMissingLease() string {
 	isRecent := func(at *atomic.Int64) bool {
-		return at.Load() != 0 && s.runtime.Now().Sub(sched.Instant(at.Load())) < contactRetention
+		return at.Load() != 0 && r.runtime.Now().Sub(sched.Instant(at.Load())) < contactRetention
 	}
-	versionConflict := s.DescribeVersionConflict()
-	switch alarms, contacts := s.ListAlarms(), &s.heartbeats.contacts; {
+	versionConflict := r.DescribeVersionConflict()
+	switch alarms, contacts := r.ListAlarms(), &r.heartbeats.contacts; {
 	case len(alarms) > 0:
 		return alarms[0]
 	case versionConflict != "":
 		return versionConflict
-	case s.getTableState() == lifecycle.TableLost:
+	case r.directory.getTableState() == lifecycle.TableLost:
 		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap; " +
 			"if most members have lost their tables, have the authority run \"fenwick network recover\""
 	case !isRecent(&contacts.repliedAt):
 		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
-	case !s.hasLeaseBasis() && len(s.GetStanding().Unanswered) >= quorum.Write:
+	case !r.leases.hasLeaseBasis() && len(r.publisher.GetLocalState().Unanswered) >= quorum.Write:
 		return "the recovery of the network waits for members that have not answered; start them, or have the authority run \"fenwick network recover --assume-stopped\" " +
 			"once, which ends the wait after a lease duration"
-	case s.getTableState() == lifecycle.TableInitial:
+	case r.directory.getTableState() == lifecycle.TableInitial:
 		return "too few members of its panel respond; if no node votes, start more founders, or have the authority revoke those that have left or are lost, but none that is only cut off"
 	}
 	return "too few members of its panel respond"
+}
+
+// DescribeVersionConflict returns how the node's build or network file keeps it from voting, or "".
+func (r *statusReporter) DescribeVersionConflict() string {
+	if r.features.isOutdated() {
+		return fmt.Sprintf("this node's version is too old: it supports feature levels up to %d, and the network has level %d",
+			r.features.maxLevel, r.features.GetSet().GetFeatureLevel())
+	}
+	refusal := r.heartbeats.contacts.refusal.Load()
+	if refusal == nil || r.publisher.hasLease() || r.runtime.Now().Sub(refusal.receivedAt) >= contactRetention {
+		return ""
+	}
+	return refusal.reason
+}
+
+// DescribeProcess returns the reply to wire.MethodProbeProcess, without regard to the node's capacity.
+func (r *statusReporter) DescribeProcess() wire.ProcessReport {
+	return wire.ProcessReport{
+		Position: r.position, ProcessID: r.processID, HasLease: r.publisher.hasLease(),
+		MayFound: !r.own.HasLeft() && !r.isUnfit(), SnapshotHeader: r.snapshots.encodeHeader(),
+	}
+}
+
+// ProbeProcesses returns the reports of those members at positions that answer within controlTimeout, which may include this node.
+func (r *statusReporter) ProbeProcesses(positions []placement.Position) (reports []wire.ProcessReport) {
+	fanout := r.client.NewFanout(transport.ClassControl, controlTimeout)
+	for _, position := range positions {
+		if member := r.directory.FindMember(position); member != nil && !r.directory.hasRevokedKey(member) {
+			fanout.Send(member, wire.MethodProbeProcess.NewRequest())
+		}
+	}
+	for reply, ok := fanout.Receive(controlTimeout); ok; reply, ok = fanout.Receive(controlTimeout) {
+		report, _ := rpc.Decode[wire.ProcessReport](reply)
+		if report != nil && report.Position == reply.Peer.Position() && len(report.SnapshotHeader) <= identity.SnapshotHeaderSize {
+			reports = append(reports, *report)
+		}
+	}
+	return reports
+}
+
+func describeSharedKey(other placement.Position) string {
+	return fmt.Sprintf("this node's key also has position %s, so the node does not vote until that is evicted; "+
+		"\"fenwick admit --gateway\" returns a key's existing certificate", other)
 }

@@ -18,8 +18,8 @@ func TestDirectoryOfAnotherNetworkIsRefused(t *testing.T) {
 	for _, isVersion2 := range []bool{false, true} {
 		n := startTestNetwork(t, 8)
 		if file := n.services[0].state.tableFile; isVersion2 {
-			state, err := file.loadState()
-			if state.Authority = nil; err != nil || file.replaceState(state) != nil || n.services[0].state.logFile.resetLog() != nil {
+			state, err := file.LoadState()
+			if state.Authority = nil; err != nil || file.ReplaceState(state) != nil || n.services[0].state.logFile.ResetLog() != nil {
 				t.Fatalf("cannot rewrite the table: %v", err)
 			}
 		}
@@ -66,7 +66,7 @@ func TestSecondProcessWithOneKeyEndsTheLease(t *testing.T) {
 	}
 	for range 8 {
 		for receiver := 1; receiver < len(n.services); receiver++ {
-			n.services[receiver].handleHeartbeat(n.keys[0], &wire.Heartbeat{Sender: *n.services[0].getSelf(), ProcessID: 1})
+			n.services[receiver].grants.handleHeartbeat(n.keys[0], &wire.Heartbeat{Sender: *n.services[0].getSelf(), ProcessID: 1})
 		}
 		n.scheduler.RunFor(time.Second)
 	}

@@ -11,21 +11,16 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
-
-// forgeEviction returns member with one vote that does not verify.
-func forgeEviction(member identity.Member) *identity.Member {
-	member.Evictions = []identity.EvictionVote{{Signer: placement.Position{1}}}
-	return &member
-}
 
 func TestThreeMembersCannotForgeAnEviction(t *testing.T) {
 	for _, memberCount := range []int{8, 24} {
 		n := startTestNetwork(t, memberCount)
 		const subject, reporterCount = 4, 3
 		for index, service := range n.services[:reporterCount] {
-			service.storeMembers([]*identity.Member{forgeEviction(n.file.Founders[subject])}, originPulled)
+			service.storeMembers([]*identity.Member{fakemember.ForgeEviction(n.file.Founders[subject])}, originPulled)
 			for _, victim := range n.services[reporterCount:] {
 				victim.SyncTable(victim.FindMember(n.certificates[index].Position))
 			}
@@ -52,7 +47,7 @@ func TestForgedVotesDoNotEnterTheRecordOfADepartedMember(t *testing.T) {
 	leaver := n.services[0]
 	n.processes[0].Go(func() {
 		for _, event := range []lifecycle.Event{lifecycle.EventLeave, lifecycle.EventDepart} {
-			if err := leaver.ApplyEvent(leaver.GetStanding().Self, event); err != nil {
+			if err := leaver.ApplyEvent(leaver.GetLocalState().Self, event); err != nil {
 				t.Error(err)
 			}
 		}
@@ -69,7 +64,7 @@ func TestForgedVotesDoNotEnterTheRecordOfADepartedMember(t *testing.T) {
 		}
 		later := known.WithAddresses([]string{"/ip4/127.0.0.1/tcp/1"}).Sign(n.file.Authority, deriveTestKey(index))
 		for _, senderKey := range []identity.PublicKey{deriveTestKey(99).Public(), n.keys[6]} {
-			forged := []identity.Member{*forgeEviction(*known), *forgeEviction(later)}
+			forged := []identity.Member{*fakemember.ForgeEviction(*known), *fakemember.ForgeEviction(later)}
 			receiver.HandleRequest(senderKey, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: forged}))
 			if actual := receiver.FindMember(known.Position()); actual != known {
 				t.Errorf("the record of member %d has votes %v, expected it unchanged", index, actual.Evictions)
@@ -95,10 +90,10 @@ func TestConcurrentEvictionsDoNotSplitTheSigners(t *testing.T) {
 	n.scheduler.RunFor(20 * time.Second)
 	isDropped = false
 	for subject, collector := range []int{2, 7} {
-		n.processes[collector].Go(func() { n.services[collector].collectEviction(n.certificates[subject].Position) })
+		n.processes[collector].Go(func() { n.services[collector].collector.collectEviction(n.certificates[subject].Position) })
 	}
 	n.scheduler.RunFor(20 * time.Second)
-	if actual := n.services[4].GetStanding().ActiveCount; actual != 7 {
+	if actual := n.services[4].GetLocalState().ActiveCount; actual != 7 {
 		t.Errorf("%d members are active, expected 7", actual)
 	}
 }
@@ -115,12 +110,12 @@ func TestCanceledPollReleasesItsReservation(t *testing.T) {
 	var grants []bool
 	n.processes[4].Go(func() {
 		signer := n.services[4]
-		signer.leases.reservations = nil // Those of its own polls.
+		signer.reservations = nil // Those of its own polls.
 		for _, step := range []struct {
 			subject    int
 			isCanceled bool
 		}{{0, false}, {1, false}, {0, true}, {1, false}} {
-			member := signer.GetStanding().GetMember(n.certificates[step.subject].Position)
+			member := signer.GetLocalState().GetMember(n.certificates[step.subject].Position)
 			request := wire.Evict{Position: member.Position(), Incarnation: member.Incarnation, IsPoll: true, IsCanceled: step.isCanceled}
 			subject, _ := signer.decideEviction(n.keys[2+step.subject], &request)
 			grants = append(grants, subject != nil)
@@ -136,7 +131,7 @@ func TestCanceledPollReleasesItsReservation(t *testing.T) {
 func (n *testNetwork) evictFirstMembers(count int) {
 	for _, service := range n.services[count:] {
 		for _, founder := range n.file.Founders[:count] {
-			service.storeMembers([]*identity.Member{forgeEviction(founder)}, originPulled)
+			service.storeMembers([]*identity.Member{fakemember.ForgeEviction(founder)}, originPulled)
 		}
 	}
 }
@@ -186,12 +181,12 @@ func TestReturnersWithLeasesCatchUp(t *testing.T) {
 	const memberCount, returnerCount = 22, 15
 	n := startTestNetwork(t, memberCount)
 	for _, service := range n.services {
-		completeRange(service, service.GetStanding())
+		completeRange(service, service.GetLocalState())
 	}
 	n.evictFirstMembers(returnerCount)
 	n.scheduler.RunFor(20 * time.Second)
 	for index, service := range n.services[:returnerCount] {
-		if state, complete := n.getState(memberCount-1, index), service.GetStanding().Ledger.ListKeys(voting.StateComplete); state == identity.StateDeparted || len(complete) > 0 {
+		if state, complete := n.getState(memberCount-1, index), service.GetLocalState().Ledger.ListKeys(voting.StateComplete); state == identity.StateDeparted || len(complete) > 0 {
 			t.Errorf("member %d is %s and complete in %d ranges, expected it to be present and complete in none", index, state, len(complete))
 		}
 	}

@@ -12,34 +12,34 @@ import (
 
 // ReserveLeave reports whether every ring keeps a group of active members without this node and the announced exits.
 // The node then refuses the steps back that its leave excludes.
-func (s *Service) ReserveLeave() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.GetStanding().Ring.HasFullGroups(append(s.leases.exits.ListSubjects(), s.position)...) {
+func (v *evictionVoter) ReserveLeave() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !v.publisher.GetLocalState().Ring.HasFullGroups(append(v.exits.ListSubjects(), v.position)...) {
 		return false
 	}
-	if s.getSelf().State == identity.StateActive {
-		s.leases.exits[s.position] = s.runtime.Now()
+	if v.directory.getSelf().State == identity.StateActive {
+		v.exits[v.position] = v.runtime.Now()
 	}
 	return true
 }
 
 // CancelLeaveReservation follows ReserveLeave, once the leave has begun or failed.
-func (s *Service) CancelLeaveReservation() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.leases.exits, s.position)
+func (v *evictionVoter) CancelLeaveReservation() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	delete(v.exits, v.position)
 }
 
 // ReserveStepBack reports whether the node's panel has reserved its exit. A network that is larger than a panel needs no reservation.
-func (s *Service) ReserveStepBack() bool {
-	view := s.GetStanding().View
+func (v *evictionVoter) ReserveStepBack() bool {
+	view := v.publisher.GetLocalState().View
 	if view.ActiveCount > quorum.PanelSize+1 {
 		return true
 	}
-	panel, fanout := view.findPanel(s.position, 1), s.client.NewFanout(transport.ClassControl, controlTimeout)
+	panel, fanout := view.ListPanel(v.position), v.client.NewFanout(transport.ClassControl, controlTimeout)
 	tally := lease.ExitTally{PanelSize: len(panel)}
-	s.sendToAll(fanout, panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{}))
+	v.sendToAll(fanout, panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{}))
 	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		switch reply.GetStatus() {
 		case wire.StatusOK:
@@ -49,26 +49,26 @@ func (s *Service) ReserveStepBack() bool {
 		}
 	}
 	if !tally.IsQuorum() {
-		s.sendToAll(s.client.NewFanout(transport.ClassControl, controlTimeout), panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{IsCanceled: true}))
+		v.sendToAll(v.client.NewFanout(transport.ClassControl, controlTimeout), panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{IsCanceled: true}))
 	}
 	return tally.IsQuorum()
 }
 
 // handleReserveExit answers wire.MethodReserveExit from the member with senderKey.
-func (s *Service) handleReserveExit(senderKey identity.PublicKey, request *wire.ReserveExit) transport.Message {
-	sender := s.FindSender(senderKey)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.flushView()
+func (v *evictionVoter) handleReserveExit(senderKey identity.PublicKey, request *wire.ReserveExit) transport.Message {
+	sender := v.directory.FindSender(senderKey)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.views.flushView()
 	switch {
 	case sender == nil || sender.GetState() != identity.StateActive:
 		return wire.StatusViewMismatch.NewReply()
 	case request.IsCanceled:
-		delete(s.leases.exits, sender.Position())
-	case !s.keepsGroupsFull(sender):
+		delete(v.exits, sender.Position())
+	case !v.keepsGroupsFull(sender):
 		return wire.StatusRefused.NewReply()
 	default:
-		s.leases.exits[sender.Position()] = s.runtime.Now().Add(reservationTimeout)
+		v.exits[sender.Position()] = v.runtime.Now().Add(reservationTimeout)
 	}
 	return wire.StatusOK.NewReply()
 }

@@ -1,10 +1,6 @@
 package membership
 
-import (
-	"fmt"
-
-	"github.com/fenwick-commons/fenwick/internal/core/identity"
-)
+import "github.com/fenwick-commons/fenwick/internal/core/identity"
 
 // StatementSource is the subset of statements.Service that heartbeats use. Its methods never block.
 type StatementSource interface {
@@ -44,29 +40,3 @@ func (g featureGate) allowsBuild(maxLevel identity.FeatureLevel) bool {
 }
 
 func (g featureGate) isOutdated() bool { return !g.allowsBuild(g.maxLevel) }
-
-// isUnfit reports whether the node cannot vote until it restarts, and so should be replaced in its groups.
-func (s *Service) isUnfit() bool { return s.isDiskFailed() || s.features.isOutdated() }
-
-// ApplyStatements follows each change of the statements. It ends the lease of a node that is now too old, and never blocks.
-func (s *Service) ApplyStatements() {
-	s.retirer.requestPass()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.features.isOutdated() {
-		s.updateStanding(func(standing *Standing) { standing.LeaseExpiry = 0 })
-	}
-}
-
-// DescribeVersionConflict returns how the node's build or network file keeps it from voting, or "".
-func (s *Service) DescribeVersionConflict() string {
-	if s.features.isOutdated() {
-		return fmt.Sprintf("this node's version is too old: it supports feature levels up to %d, and the network has level %d",
-			s.features.maxLevel, s.features.GetSet().GetFeatureLevel())
-	}
-	refusal := s.heartbeats.contacts.refusal.Load()
-	if refusal == nil || s.hasLease() || s.runtime.Now().Sub(refusal.receivedAt) >= contactRetention {
-		return ""
-	}
-	return refusal.reason
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
 // fixedStatements is a StatementSource that learns nothing from peers.
@@ -31,6 +32,14 @@ func TestOutdatedNodeGivesUpItsLease(t *testing.T) {
 		n.expectMissingLease(0, "supports feature levels up to 1, and the network has level 2")
 		n.expectLeases("beside an outdated node", 1, 12, true)
 	}
+	// Its heartbeats report it as unfit, so only a round from before the statement can still get grants.
+	service := n.services[0]
+	panel := service.GetLocalState().ListPanel(service.position)
+	round := service.leases.beginLeaseRound(service.GetLocalState().Self, panel)
+	for _, member := range panel {
+		service.leases.addPanelReply(round, member.Position(), &wire.HeartbeatReply{Granted: true, Leased: true, Incarnation: member.Incarnation}, false)
+	}
+	n.expectLeases("after grants to an outdated node", 0, 1, false)
 }
 
 func TestOutdatedNodeGetsNoLeaseBeforeItLearnsOfTheLevel(t *testing.T) {

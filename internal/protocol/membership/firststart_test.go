@@ -7,13 +7,14 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
-// damageFile flips a bit in the first entry of a file in the stateDirectory of member index, or creates it with invalid content.
+// damageFile flips a bit in the first entry of a file in the Directory of member index, or creates it with invalid content.
 func (n *testNetwork) damageFile(index int, name string) error {
-	name = stateDirectory + "/" + name
+	name = statefile.Directory + "/" + name
 	content, _ := vfs.ReadFile(n.disks[index], name)
 	content = append(content, make([]byte, 16)...)
 	content[8] ^= 1
@@ -29,7 +30,7 @@ func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
 		},
 		"key restored into a new directory": func(n *testNetwork, index int) error {
 			n.disks[index] = memfs.New(1)
-			return CreateFirstStartFile(n.disks[index], nil, n.authority)
+			return statefile.CreateFirstStartFile(n.disks[index], nil, n.authority)
 		},
 		"damaged table": func(n *testNetwork, index int) error { return n.damageFile(index, "table") },
 		"damaged log":   func(n *testNetwork, index int) error { return n.damageFile(index, "log") },

@@ -27,7 +27,7 @@ func returnWithForgottenMember(t *testing.T, whileAbsent func(*testNetwork)) err
 	heal()
 	n.scheduler.RunFor(5 * time.Second)
 	for index, service := range n.services[1:] {
-		if service.GetStanding().GetMember(certificate.Position) != nil {
+		if service.GetLocalState().GetMember(certificate.Position) != nil {
 			return fmt.Errorf("member %d has the forgotten member as present", index+1)
 		}
 	}

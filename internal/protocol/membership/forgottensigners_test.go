@@ -17,7 +17,7 @@ const forgottenMemberCount, forgottenReturnerCount = 17, 10
 func returnWithForgottenSigners(t *testing.T, whileAbsent func(*testNetwork)) *testNetwork {
 	n := startTestNetwork(t, forgottenMemberCount)
 	for _, service := range n.services {
-		completeRange(service, service.GetStanding())
+		completeRange(service, service.GetLocalState())
 	}
 	n.scheduler.RunFor(10 * time.Second)
 	n.evictFirstMembers(forgottenReturnerCount)
@@ -28,7 +28,7 @@ func returnWithForgottenSigners(t *testing.T, whileAbsent func(*testNetwork)) *t
 	for range 2000 {
 		n.scheduler.RunFor(10 * time.Millisecond)
 		for index, founder := range n.file.Founders[:forgottenReturnerCount] {
-			if n.hasLease(index) && n.services[index].GetStanding().Self.Incarnation == founder.Incarnation {
+			if n.hasLease(index) && n.services[index].GetLocalState().Self.Incarnation == founder.Incarnation {
 				t.Fatalf("member %d holds a lease in its evicted incarnation", index)
 			}
 		}
@@ -40,12 +40,12 @@ func TestReturnersAssumeEvictionsWithForgottenSigners(t *testing.T) {
 	n := returnWithForgottenSigners(t, func(*testNetwork) {})
 	n.expectLeases("after the return", 0, forgottenMemberCount, true)
 	for index, service := range n.services[:forgottenReturnerCount] {
-		standing := service.GetStanding()
+		localState := service.GetLocalState()
 		if state := n.getState(forgottenMemberCount-1, index); state == identity.StateDeparted {
 			t.Errorf("member %d is %s, expected it to be present", index, state)
 		}
-		if complete := standing.Ledger.ListKeys(voting.StateComplete); len(complete) > 0 || hasHistory(standing) {
-			t.Errorf("member %d is complete in %d ranges and hasHistory = %t, expected none and false", index, len(complete), hasHistory(standing))
+		if complete := localState.Ledger.ListKeys(voting.StateComplete); len(complete) > 0 || hasHistory(localState) {
+			t.Errorf("member %d is complete in %d ranges and hasHistory = %t, expected none and false", index, len(complete), hasHistory(localState))
 		}
 	}
 }

@@ -60,12 +60,12 @@ func (n *testNetwork) expectGeneration(moment string, first, end int, expected i
 func TestSnapshotEndsTheLeaseAndTheHistoryAtOnce(t *testing.T) {
 	n := startTestNetwork(t, 8)
 	service := n.services[0]
-	completeRange(service, service.GetStanding())
+	completeRange(service, service.GetLocalState())
 	if err := service.ApplySnapshot(n.signSnapshot(1, identity.SnapshotBody{}, isAnyIndex)); err != nil {
 		t.Fatal(err)
 	}
-	if standing := service.GetStanding(); n.hasLease(0) || hasHistory(standing) || len(standing.Unanswered) != 7 {
-		t.Errorf("lease = %t, HasHistory = %t and %d unanswered members, expected false, false and 7", n.hasLease(0), hasHistory(standing), len(standing.Unanswered))
+	if localState := service.GetLocalState(); n.hasLease(0) || hasHistory(localState) || len(localState.Unanswered) != 7 {
+		t.Errorf("lease = %t, HasHistory = %t and %d unanswered members, expected false, false and 7", n.hasLease(0), hasHistory(localState), len(localState.Unanswered))
 	}
 	n.restartAfterPowerLoss(0)
 	n.expectGeneration("after a power loss", 0, 1, 1)
@@ -160,7 +160,7 @@ func TestNewcomerAndEmptiedMemberFetchALargeSnapshot(t *testing.T) {
 	n.scheduler.RunFor(n.file.LeaseDuration() / 2)
 	n.expectGeneration("after their starts", 0, 11, 1)
 	n.expectLeases("after their starts", 0, 11, true)
-	if newcomer := n.services[10].GetStanding(); newcomer.Self.State != identity.StateJoining || newcomer.Ledger.GetDistrustEpoch() != 0 {
+	if newcomer := n.services[10].GetLocalState(); newcomer.Self.State != identity.StateJoining || newcomer.Ledger.GetDistrustEpoch() != 0 {
 		t.Errorf("the newcomer is %s with distrust epoch %d, expected joining and 0", newcomer.Self.State, newcomer.Ledger.GetDistrustEpoch())
 	}
 }
@@ -204,7 +204,7 @@ func TestEvictionOfAFounderIsNoAnswer(t *testing.T) {
 	n.scheduler.RunFor(3 * n.file.DepartureTimeout())
 	n.restartAfterPowerLoss(1)
 	for index := range 2 {
-		unanswered := n.services[index].GetStanding().Unanswered
+		unanswered := n.services[index].GetLocalState().Unanswered
 		if state := n.getState(index, 9); state != identity.StateDeparted || !slices.Equal(unanswered, []placement.Position{n.certificates[9].Position}) {
 			t.Errorf("member %d has the silent founder as %s and %v as unanswered, expected departed and that founder", index, state, unanswered)
 		}
@@ -223,11 +223,11 @@ func TestOnlyAnAcceptedLossReplacesAnAnswer(t *testing.T) {
 	}
 	revoke(identity.RevocationPlain)
 	n.deliverSnapshot(0, n.signSnapshot(1, identity.SnapshotBody{}, func(index int) bool { return index < 9 }))
-	if count := len(n.services[0].GetStanding().Unanswered); count != 1 {
+	if count := len(n.services[0].GetLocalState().Unanswered); count != 1 {
 		t.Errorf("%d members are unanswered with a pending revocation, expected 1", count)
 	}
 	revoke(identity.RevocationLost)
-	if count := len(n.services[0].GetStanding().Unanswered); count != 0 {
+	if count := len(n.services[0].GetLocalState().Unanswered); count != 0 {
 		t.Errorf("%d members are unanswered after the loss was accepted, expected none", count)
 	}
 }
@@ -241,13 +241,13 @@ func TestNewcomerFindsTheAnswerOfARevokedMember(t *testing.T) {
 	}
 	n.scheduler.RunFor(n.file.DepartureTimeout())
 	n.restartAfterPowerLoss(0)
-	if count := len(n.services[0].GetStanding().Unanswered); count != 0 {
+	if count := len(n.services[0].GetLocalState().Unanswered); count != 0 {
 		t.Errorf("%d members are unanswered after a restart, expected none", count)
 	}
 	n.admitMember(placement.Position{7})
 	n.startMember(10)
 	n.scheduler.RunFor(2 * time.Second)
-	if standing := n.services[10].GetStanding(); !n.hasLease(10) || len(standing.Unanswered) > 0 {
-		t.Errorf("the newcomer has lease = %t and the unanswered members %v, expected true and none", n.hasLease(10), standing.Unanswered)
+	if localState := n.services[10].GetLocalState(); !n.hasLease(10) || len(localState.Unanswered) > 0 {
+		t.Errorf("the newcomer has lease = %t and the unanswered members %v, expected true and none", n.hasLease(10), localState.Unanswered)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -49,17 +51,17 @@ func TestRelayedRecordReachesEachMemberAboutOnce(t *testing.T) {
 
 func TestNeighborhoodOfAJoiningMemberCoversEachOfItsRings(t *testing.T) {
 	const memberCount, ringCount = 1000, 4
-	members := newRingMembers(memberCount, ringCount)
+	members := fakemember.NewOnRings(memberCount, ringCount)
 	self := members[slices.IndexFunc(members, func(member *identity.Member) bool { return member.State == identity.StateJoining })]
-	view := newView(self, members, placement.NewRings(ringCount, nil))
+	view := memberview.New(self, members, placement.NewRings(ringCount, nil))
 	for cell := range view.Ring.SplitCells(view.Retained) {
 		for _, member := range view.ListNearby(cell.Range.First, nil) {
-			if !view.isInNeighborhood(member) {
+			if !view.IsInNeighborhood(member) {
 				t.Errorf("member %s is near key %s, but not in the neighborhood", member.Position(), cell.Range.First)
 			}
 		}
 	}
-	if distantCount := len(slices.DeleteFunc(slices.Clone(members), view.isInNeighborhood)); distantCount < memberCount/2 {
+	if distantCount := len(slices.DeleteFunc(slices.Clone(members), view.IsInNeighborhood)); distantCount < memberCount/2 {
 		t.Errorf("%d members are outside the neighborhood, expected most of %d", distantCount, memberCount)
 	}
 }

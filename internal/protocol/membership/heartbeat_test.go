@@ -17,9 +17,9 @@ func TestLateRepliesExtendALeaseButStartNone(t *testing.T) {
 		}
 		n.scheduler.RunFor(duration)
 	}
-	leasedAt, lateDelay := n.services[0].GetStanding().LeasedAt, getHeartbeatInterval(n.file)*3/2
+	leasedAt, lateDelay := n.services[0].GetLocalState().LeasedAt, getHeartbeatInterval(n.file)*3/2
 	delayReplies(lateDelay, 4*n.file.LeaseDuration())
-	if !n.hasLease(0) || n.services[0].GetStanding().LeasedAt != leasedAt {
+	if !n.hasLease(0) || n.services[0].GetLocalState().LeasedAt != leasedAt {
 		t.Errorf("the lease lapsed with replies after %v", lateDelay)
 	}
 	delayReplies(n.file.LeaseDuration(), 2*n.file.LeaseDuration())

@@ -16,12 +16,16 @@ type lateReplySet struct {
 	positions []placement.Position
 }
 
-func (l *lateReplySet) addReply(message rpc.Reply) {
-	if reply := decodeHeartbeatReply(message); reply != nil && !reply.DiskFailed {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.positions = append(l.positions, reply.Position)
+func (h *heartbeater) addLateReply(message rpc.Reply) {
+	if reply := decodeHeartbeatReply(message); reply != nil && h.isReplierFit(reply) {
+		h.lateReplies.add(reply.Position)
 	}
+}
+
+func (l *lateReplySet) add(position placement.Position) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.positions = append(l.positions, position)
 }
 
 // removeFrom returns silent without the members that were added since the previous call.

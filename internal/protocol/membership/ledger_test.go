@@ -11,12 +11,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 func TestFormatVersion2KeepsItsPossibleHolders(t *testing.T) {
 	n := startTestNetwork(t, 9)
-	service, view := n.services[0], n.services[0].GetStanding().View
+	service, view := n.services[0], n.services[0].GetLocalState().View
 	keys, absent, unsettled := view.Responsibility[0], n.certificates[1].Position, n.certificates[2].Position
 	// The fields are those that version 2 wrote, among them the progress mark and the flags.
 	encoded, err := cbor.Marshal(map[int]any{2: view.Responsibility, 4: []placement.Position{unsettled}, 7: []any{[]any{absent, record.RangeSet{keys}}}, 11: 5, 13: true})
@@ -24,14 +25,14 @@ func TestFormatVersion2KeepsItsPossibleHolders(t *testing.T) {
 		t.Fatal(err)
 	}
 	content := append([]byte{2}, encoded...)
-	saved, err := decodeState(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	saved, err := statefile.DecodeState(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
 	ledger := service.restoreLedger(saved, view, true)
 	actual, expected := ledger.ListFormerHolders(record.FullRange), []voting.NamedHolder{
 		{Tenure: voting.Tenure{Position: absent}, Keys: keys}, {Tenure: voting.Tenure{Position: unsettled}, Keys: record.Span(record.Key(unsettled))},
 	}
 	if err != nil || len(actual) != len(expected) || !ledger.HasFormerHolder(expected[0]) || !ledger.HasFormerHolder(expected[1]) ||
-		len(ledger.SelectCoverable(keys, []voting.Tenure{{Position: n.certificates[3].Position}})) == 0 {
-		t.Errorf("the former holders are %v with error %v, expected %v and every other member to be resolved", actual, err, expected)
+		len(ledger.SelectCoverable(keys, []voting.Tenure{{Position: n.certificates[3].Position}})) != 0 || !ledger.BuildReport(keys, false).HasHistory {
+		t.Errorf("the former holders are %v with error %v, expected %v, a history, and no resolved keys", actual, err, expected)
 	}
 }
 
@@ -44,8 +45,8 @@ func TestRevocationInTheNetworkFileAddsAFormerHolder(t *testing.T) {
 		n.file.Revocations = append(n.file.Revocations, identity.NewRevocation(n.authority, revoked, kind))
 		n.restartAfterPowerLoss(0)
 		expected := voting.NamedHolder{Tenure: voting.Tenure{Position: revoked.Position}, Keys: record.Span(record.Key(revoked.Position))}
-		if standing := n.services[0].GetStanding(); standing.GetMember(revoked.Position) != nil || !standing.Ledger.HasFormerHolder(expected) {
-			t.Errorf("after revocation %v, the former holders are %v, expected %v outside the view", kind, standing.Ledger.ListFormerHolders(record.FullRange), expected)
+		if localState := n.services[0].GetLocalState(); localState.GetMember(revoked.Position) != nil || !localState.Ledger.HasFormerHolder(expected) {
+			t.Errorf("after revocation %v, the former holders are %v, expected %v outside the view", kind, localState.Ledger.ListFormerHolders(record.FullRange), expected)
 		}
 	}
 }

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
@@ -20,76 +23,91 @@ const (
 	originHistory               // tombstones of any age
 )
 
-// storeMember is table.storeMember, and also notes what the change means for this node. The caller holds mutex.
-func (s *Service) storeMember(member *identity.Member) bool {
-	previous := s.table.findMember(member.Position())
-	if !s.table.storeMember(member, s.runtime.Now(), s.runtime.WallTime()) {
+// recordMerger verifies member records, stores them in the table, and reports each change to the jobs that depend on it.
+type recordMerger struct {
+	*nodeContext
+	state        *stateStore
+	confirmation *confirmationState
+	directory    *memberDirectory
+	publisher    *localStatePublisher
+	gossip       *gossiper
+	views        *viewBuilder
+	own          *ownRecordWriter
+	leases       *leaseHolder
+	grants       *leaseGrantor
+	voter        *evictionVoter
+	disputes     *disputeResolver
+	generations  *generationSwitcher
+	retirer      *retirer
+
+	// conflictingKey, if not nil, is another member with this node's position.
+	conflictingKey atomic.Pointer[identity.PublicKey]
+}
+
+// storeMember is table.StoreMember, and also notes what the change means for this node. The caller holds mutex.
+func (m *recordMerger) storeMember(member *identity.Member) bool {
+	previous := m.directory.table.FindMember(member.Position())
+	if !m.directory.table.StoreMember(member, m.runtime.Now(), m.runtime.WallTime()) {
 		return false
 	}
-	s.state.noteChange()
-	s.leases.revocations.addMember(member, previous)
-	s.recovery.addMember(member)
-	if member.GetState() != identity.StateActive {
-		delete(s.leases.exits, member.Position())
-	}
-	standing := s.GetStanding()
-	if standing == nil { // The table is being loaded.
+	m.state.noteChange()
+	m.grants.revocations.addMember(member, previous)
+	m.directory.recovery.addMember(member)
+	m.voter.noteMember(member)
+	localState := m.publisher.GetLocalState()
+	if localState == nil { // The table is being loaded.
 		return true
 	}
-	if s.leases.missedRemovals.addMember(member, previous) {
-		s.leases.noteEviction(member.Position())
-	}
-	if snapshot := &s.table.retirement.snapshot; snapshot.Retires(getTenure(member)) || member.Position() == s.position && snapshot.Omits(getTenure(member)) {
-		s.retirer.requestPass()
+	m.grants.countRemoval(member, previous)
+	snapshot, tenure := &m.directory.table.Retirement.Snapshot, membertable.GetTenure(member)
+	if snapshot.Retires(tenure) || member.Position() == m.position && snapshot.Omits(tenure) {
+		m.retirer.requestPass()
 	}
 	// Gossip can skip an eviction, and deliver only the return that follows it.
 	if previous != nil && previous.IsPresent() && (!member.IsPresent() || member.State == identity.StateJoining && member.Incarnation > previous.Incarnation) {
-		s.state.noteRemoval()
+		m.state.noteRemoval()
 	}
 	// In a small network this may be the only address at which the node can find the others after a crash. A large one would save all the time.
-	if member.IsPresent() && len(standing.members) <= maxSurveyedCount && (previous == nil || !slices.Equal(previous.Addresses, member.Addresses)) {
-		s.state.requestSave()
+	if member.IsPresent() && len(localState.Members) <= memberview.MaxSurveyedCount && (previous == nil || !slices.Equal(previous.Addresses, member.Addresses)) {
+		m.state.requestSave()
 	}
-	s.gossip.recent.noteReceived(member)
+	m.gossip.recent.noteReceived(member)
 	if member.State != identity.StateDeparted && (previous == nil || previous.State != identity.StateRevoked) {
-		s.noteDeparture(member)
+		m.views.noteDeparture(member)
 	}
-	if len(member.Evictions) > 0 && !s.hasLease() {
-		s.leases.evictedSinceLapse = append(s.leases.evictedSinceLapse, getMemberID(member))
-	}
-	if standing.IsActivationUnconfirmed && member.GetState() == identity.StateActive && (previous == nil || previous.GetState() != identity.StateActive) &&
-		!slices.Contains(s.confirmation.laterActivations, member.Position()) {
-		s.confirmation.laterActivations = append(s.confirmation.laterActivations, member.Position())
+	m.leases.noteMember(member)
+	if localState.IsActivationUnconfirmed {
+		m.confirmation.noteMember(member, previous)
 	}
 	return true
 }
 
 // mergePushed is merge for members from the peer with senderKey. Unless that is a present member once its own record is stored,
 // it changes nothing else but by revocations, which only the authority can sign.
-func (s *Service) mergePushed(senderKey identity.PublicKey, members []identity.Member) (newer []identity.Member, isMember bool, err error) {
+func (m *recordMerger) mergePushed(senderKey identity.PublicKey, members []identity.Member) (newer []identity.Member, isMember bool, err error) {
 	isPresent := func() bool {
-		sender := s.FindSender(senderKey)
+		sender := m.directory.FindSender(senderKey)
 		return sender != nil && sender.IsPresent()
 	}
 	if !isPresent() {
 		own := slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool { return member.Certificate.PublicKey != senderKey })
-		if newer, err = s.merge(own, originPushed, nil); !isPresent() {
+		if newer, err = m.merge(own, originPushed, nil); !isPresent() {
 			revocations := slices.DeleteFunc(slices.Clone(members), func(member identity.Member) bool { return member.State != identity.StateRevoked })
-			_, revocationErr := s.merge(revocations, originPushed, nil)
-			if s.IsKeyRevoked(senderKey) { // It never becomes present, so it has no other way to learn of departures.
-				newer = s.listSuperseding(members)
+			_, revocationErr := m.merge(revocations, originPushed, nil)
+			if m.directory.IsKeyRevoked(senderKey) { // It never becomes present, so it has no other way to learn of departures.
+				newer = m.listSuperseding(members)
 			}
 			return newer, false, cmp.Or(err, revocationErr)
 		}
 	}
-	newer, err = s.merge(members, originPushed, nil)
+	newer, err = m.merge(members, originPushed, nil)
 	return newer, true, err
 }
 
 // listSuperseding returns the known records that supersede any of members.
-func (s *Service) listSuperseding(members []identity.Member) (newer []identity.Member) {
+func (m *recordMerger) listSuperseding(members []identity.Member) (newer []identity.Member) {
 	for index := range members {
-		if known := s.FindMember(members[index].Position()); known != nil && identity.CompareMembers(&members[index], known) < 0 {
+		if known := m.directory.FindMember(members[index].Position()); known != nil && identity.CompareMembers(&members[index], known) < 0 {
 			newer = append(newer, *known)
 		}
 	}
@@ -98,19 +116,19 @@ func (s *Service) listSuperseding(members []identity.Member) (newer []identity.M
 
 // merge stores the valid records that supersede known ones. It returns the known records that supersede any of members
 // or show its sender a later generation, and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
-func (s *Service) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
-	accepted, newer, firstErr := s.selectSuperseding(members, replier)
+func (m *recordMerger) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
+	accepted, newer, firstErr := m.selectSuperseding(members, replier)
 	if len(accepted) > 0 {
-		s.storeMembers(accepted, from)
+		m.storeMembers(accepted, from)
 	}
 	return newer, firstErr
 }
 
 // selectSuperseding is merge, but returns the records in place of storing them.
-func (s *Service) selectSuperseding(members []identity.Member, replier *identity.Member) (accepted []*identity.Member, newer []identity.Member, firstErr error) {
-	generation, hasEarlierGeneration := s.getGeneration(), false
+func (m *recordMerger) selectSuperseding(members []identity.Member, replier *identity.Member) (accepted []*identity.Member, newer []identity.Member, firstErr error) {
+	generation, hasEarlierGeneration := m.directory.getGeneration(), false
 	for _, member := range members {
-		known, order := s.FindMember(member.Position()), 1
+		known, order := m.directory.FindMember(member.Position()), 1
 		if known != nil {
 			order = identity.CompareMembers(&member, known)
 		}
@@ -125,83 +143,80 @@ func (s *Service) selectSuperseding(members []identity.Member, replier *identity
 			continue
 		} else if !generation.Includes(member.Incarnation) {
 			if firstErr == nil {
-				firstErr = s.noteLaterGeneration(&member, replier)
+				firstErr = m.generations.noteLaterGeneration(&member, replier)
 			}
 			continue
 		}
-		err := s.GetStanding().checkNotRetired(&member, known)
+		err := m.publisher.GetLocalState().CheckNotRetired(&member, known)
 		if err == nil {
-			err = cmp.Or(member.VerifyUpdate(s.network.Authority, known), s.checkReturn(&member, known), s.checkNotVoid(&member, known))
+			err = cmp.Or(member.VerifyUpdate(m.network.Authority, known), m.checkReturn(&member, known), m.checkNotVoid(&member, known))
 		}
 		if err == nil && member.State != identity.StateRevoked { // The holder of a certificate can strip its ring prefixes.
-			err = s.network.CheckRingCount(member.Certificate)
+			err = m.network.CheckRingCount(member.Certificate)
 		}
-		if err == nil && member.Position() == s.position && member.Certificate.PublicKey != s.key.Public() {
-			s.conflictingKey.Store(&member.Certificate.PublicKey)
-			err = errors.New(describePositionConflict(s.position, member.Certificate.PublicKey))
+		if err == nil && member.Position() == m.position && member.Certificate.PublicKey != m.key.Public() {
+			m.conflictingKey.Store(&member.Certificate.PublicKey)
+			err = errors.New(describePositionConflict(m.position, member.Certificate.PublicKey))
 		}
 		if err == nil && len(member.Evictions) > 0 {
-			if err = s.checkEviction(&member, known); err != nil && replier != nil {
-				s.disputeEviction(&member, replier)
+			if err = m.disputes.checkEviction(&member, known); err != nil && replier != nil {
+				m.disputes.disputeEviction(&member, replier)
 			}
 		}
 		if err == nil {
 			accepted = append(accepted, &member)
 		} else if firstErr == nil {
 			firstErr = err
-			s.logger.Debug("rejected a member record", "error", err)
+			m.logger.Debug("rejected a member record", "error", err)
 		}
 	}
 	if hasEarlierGeneration && len(newer) == 0 {
-		newer = append(newer, *s.GetStanding().Self)
+		newer = append(newer, *m.publisher.GetLocalState().Self)
 	}
 	return accepted, newer, firstErr
 }
 
 // storeMembers returns once the view has those of members that are near the node.
-func (s *Service) storeMembers(members []*identity.Member, from origin) {
-	if urgentVersion := s.updateTable(members, from); urgentVersion != 0 {
-		s.publishVersion(urgentVersion)
+func (m *recordMerger) storeMembers(members []*identity.Member, from origin) {
+	if urgentVersion := m.updateTable(members, from); urgentVersion != 0 {
+		m.views.publishVersion(urgentVersion)
 	}
 }
 
 // updateTable returns the version that the caller must publish, or zero if the changes may wait for the view delay.
-func (s *Service) updateTable(members []*identity.Member, from origin) tableVersion {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (m *recordMerger) updateTable(members []*identity.Member, from origin) tableVersion {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	var relayed []*identity.Member
 	isChanged, isUrgent := false, from == originLocal
 	for _, member := range members {
-		if member.Position() == s.position {
-			member = lifecycle.AdoptRecord(s.getSelf(), member)
+		if member.Position() == m.position {
+			member = lifecycle.AdoptRecord(m.directory.getSelf(), member)
 		}
-		previous, departureCount := s.table.findMember(member.Position()), len(s.departures)
-		if !s.storeMember(member) {
+		previous := m.directory.table.FindMember(member.Position())
+		if !m.storeMember(member) {
 			continue
 		}
 		// No verdict relies on an old eviction as a former holder, because a pull can be late by any time.
 		isUnseen := from == originHistory && len(member.Evictions) > 0 && (previous == nil || !previous.IsPresent())
-		isNear := s.GetStanding().isInNeighborhood(member)
+		isNear := m.publisher.GetLocalState().IsInNeighborhood(member)
 		if isUnseen {
-			s.departures = s.departures[:departureCount]
-		}
-		if isUnseen && isNear {
-			s.unseenVersion = s.tableVersion + 1
+			m.views.noteUnseenEviction(member, isNear)
 		}
 		isChanged, isUrgent = true, isUrgent || isNear && (from != originHistory || previous != nil && previous.IsPresent())
-		if s.findOtherPosition() == member {
-			s.logger.Error(describeSharedKey(member.Position()))
-			s.dropLease()
+		if m.directory.findOtherPosition() == member {
+			m.logger.Error(describeSharedKey(member.Position()))
+			m.leases.dropLease()
 		}
 		switch {
-		case member.Position() == s.position:
+		case member.Position() == m.position:
 			// The node was evicted or has an old disk. Neither its lease nor its comparisons apply to the adopted record.
-			s.repairSelf()
-			s.dropLease()
+			m.own.repairSelf()
+			m.leases.dropLease()
 		case from == originLocal:
-			s.gossip.announce(member)
+			m.gossip.announce(member)
 		case from == originPushed || from == originPulled && len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.
 			relayed = append(relayed, member)
 		}
@@ -209,26 +224,18 @@ func (s *Service) updateTable(members []*identity.Member, from origin) tableVers
 	if !isChanged {
 		return 0
 	}
-	s.tableVersion++
 	// With several rings, the targets of a relay are no nearer to a record's member than any others.
-	if s.gossip.relay(relayed, isUrgent && s.network.GetRingCount() == 1); !isUrgent {
-		s.viewSignal.Notify()
+	if m.gossip.relay(relayed, isUrgent && m.network.GetRingCount() == 1); !isUrgent {
+		m.views.deferChange()
 		return 0
 	}
-	if s.urgentVersion = s.tableVersion; s.getSelf() != s.GetStanding().Self {
-		s.publishView()
-	}
-	return s.urgentVersion
+	return m.views.addUrgentChange()
 }
 
-// ApplyRevocations verifies, stores and spreads revocations.
-func (s *Service) ApplyRevocations(revocations []identity.Member) error {
-	for index := range revocations {
-		if state := revocations[index].State; state != identity.StateRevoked {
-			return fmt.Errorf("record at index %d has state %.32q, expected %q", index, state, identity.StateRevoked)
-		}
+// checkReturn returns an error if member, which supersedes known, would bring a revoked key back at another position.
+func (m *recordMerger) checkReturn(member, known *identity.Member) error {
+	if known != nil && !known.IsPresent() && member.IsPresent() && m.directory.IsKeyRevoked(member.Certificate.PublicKey) {
+		return fmt.Errorf("member %s cannot return, because its public key %s is revoked", member.Position(), member.Certificate.PublicKey)
 	}
-	_, err := s.merge(revocations, originLocal, nil)
-	s.state.requestSave()
-	return err
+	return nil
 }

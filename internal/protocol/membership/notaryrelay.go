@@ -22,10 +22,10 @@ func (noNotaries) ComputeDigest() uint32                                        
 func (noNotaries) ListCheckpoints() []proof.NotaryCheckpoint                      { return nil }
 func (noNotaries) MergeCheckpoints([]proof.NotaryCheckpoint, func() sched.Signal) {}
 
-func (s *Service) passNotaryCheckpoints(peer *identity.Member, reply *wire.HeartbeatReply) {
+func (h *heartbeater) passNotaryCheckpoints(peer *identity.Member, reply *wire.HeartbeatReply) {
 	var syncTable func() sched.Signal
-	if len(reply.NotaryCheckpoints) > 0 && reply.TableDigest != s.computeTableDigest() {
-		syncTable = func() sched.Signal { return s.SyncTable(peer) }
+	if len(reply.NotaryCheckpoints) > 0 && reply.TableDigest != h.directory.computeTableDigest() {
+		syncTable = func() sched.Signal { return h.exchanger.SyncTable(peer) }
 	}
-	s.notaries.MergeCheckpoints(reply.NotaryCheckpoints, syncTable)
+	h.notaries.MergeCheckpoints(reply.NotaryCheckpoints, syncTable)
 }

@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -13,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 )
 
 // A node is offered each relayed record by about 6 members, so a relay names its records first and sends only the requested ones.
@@ -22,12 +21,6 @@ const (
 	// offerTimeout is how long a node waits for a requested record before it accepts another offer.
 	offerTimeout = time.Second
 )
-
-// computeRecordID returns the version of a present member. It also tells an eviction from the record that it supersedes.
-func computeRecordID(member *identity.Member) wire.Version {
-	digest := sha256.Sum256(member.Signature[:])
-	return wire.Version(binary.BigEndian.Uint64(digest[:]) + uint64(min(len(member.Evictions), 1)) + uint64(member.GetHandOverStage()))
-}
 
 // recentRecords has, for the latest recentRecordCount to twice as many records, the time from which an offer is accepted.
 type recentRecords struct {
@@ -47,7 +40,7 @@ func (r *recentRecords) refuseUntil(id wire.Version, until sched.Instant) {
 func (r *recentRecords) noteReceived(member *identity.Member) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.refuseUntil(computeRecordID(member), math.MaxInt64)
+	r.refuseUntil(membertable.ComputeRecordID(member), math.MaxInt64)
 }
 
 // acceptOffers returns those of offered that the node has neither received nor just requested.
@@ -64,20 +57,20 @@ func (r *recentRecords) acceptOffers(offered []wire.Version, now sched.Instant) 
 }
 
 // offerMembers sends each of targets those of members that it requests. It never blocks.
-func (s *Service) offerMembers(targets, members []*identity.Member) {
+func (g *gossiper) offerMembers(targets, members []*identity.Member) {
 	for page := range slices.Chunk(members, gossipPageSize) {
 		offer := wire.Gossip{Offered: make([]wire.Version, len(page))}
 		for index, member := range page {
-			offer.Offered[index] = computeRecordID(member)
+			offer.Offered[index] = membertable.ComputeRecordID(member)
 		}
-		fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+		fanout := g.client.NewFanout(transport.ClassControl, controlTimeout)
 		fanout.Observe = func(message rpc.Reply) {
 			if reply, _ := rpc.Decode[wire.Gossip](message); reply != nil {
-				s.pushMembers([]*identity.Member{message.Peer}, slices.DeleteFunc(slices.Clone(page), func(member *identity.Member) bool {
-					return !slices.Contains(reply.Requested, computeRecordID(member))
+				g.pushMembers([]*identity.Member{message.Peer}, slices.DeleteFunc(slices.Clone(page), func(member *identity.Member) bool {
+					return !slices.Contains(reply.Requested, membertable.ComputeRecordID(member))
 				}))
 			}
 		}
-		s.sendToAll(fanout, targets, wire.Encode(wire.MethodGossip, &offer))
+		g.sendToAll(fanout, targets, wire.Encode(wire.MethodGossip, &offer))
 	}
 }

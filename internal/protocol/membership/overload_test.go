@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -46,14 +47,14 @@ func expectFewEvictionAttempts(t *testing.T, dropsReplies bool) {
 	}
 }
 
-// Above maxSurveyedCount, no survey can replace the members that an activation affects.
+// Above MaxSurveyedCount, no survey can replace the members that an activation affects.
 func TestEvictionAndJoinAboveTheSurveyLimit(t *testing.T) {
-	const memberCount = maxSurveyedCount + 10
+	const memberCount = memberview.MaxSurveyedCount + 10
 	n := startTestNetwork(t, memberCount)
 	newcomer := n.addNewcomer(5)
 	n.scheduler.RunFor(time.Second)
 	service := n.services[newcomer]
-	failed := n.listIndexes(findAffected(service.GetStanding().View, service.position), true)[0]
+	failed := n.listIndexes(findAffected(service.GetLocalState().View, service.position), true)[0]
 	n.processes[failed].Crash()
 	tryActivation := func() (mayActivate bool) {
 		n.processes[newcomer].Go(func() {
@@ -72,7 +73,7 @@ func TestEvictionAndJoinAboveTheSurveyLimit(t *testing.T) {
 		t.Fatalf("member %d is %s, expected %s", failed, state, identity.StateDeparted)
 	}
 	mayActivate := tryActivation()
-	if standing := service.GetStanding(); !mayActivate || !standing.IsConfirmed() || standing.ActiveCount != memberCount {
-		t.Errorf("may activate = %v, confirmed = %v, %d active members; expected both and %d", mayActivate, standing.IsConfirmed(), standing.ActiveCount, memberCount)
+	if localState := service.GetLocalState(); !mayActivate || !localState.IsConfirmed() || localState.ActiveCount != memberCount {
+		t.Errorf("may activate = %v, confirmed = %v, %d active members; expected both and %d", mayActivate, localState.IsConfirmed(), localState.ActiveCount, memberCount)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
 
 // The gateway cannot verify the votes of the eviction that reporterCount members have, so it must poll its panel.
@@ -26,7 +27,7 @@ func TestSyncMembersWaitsForDisputedEvictions(t *testing.T) {
 				process.Crash()
 			}
 			for _, service := range n.services[gateway+1:][:testCase.reporterCount] {
-				service.storeMembers([]*identity.Member{forgeEviction(n.file.Founders[subject])}, originPulled)
+				service.storeMembers([]*identity.Member{fakemember.ForgeEviction(n.file.Founders[subject])}, originPulled)
 			}
 			state, err := identity.State(""), errors.New("no result")
 			n.services[gateway].runtime.Go(func() {

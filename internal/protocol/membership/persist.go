@@ -8,144 +8,152 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
+// statePersister converts between the state of the jobs and a State. It is the stateSource of the node.
+type statePersister struct {
+	*nodeContext
+	state        *stateStore
+	snapshots    *snapshotStore
+	confirmation *confirmationState
+	directory    *memberDirectory
+	publisher    *localStatePublisher
+	ledgers      *ledgerUpdater
+	views        *viewBuilder
+	merger       *recordMerger
+	leases       *leaseHolder
+	grants       *leaseGrantor
+	sealer       *Sealer
+}
+
 // load fills the table from the network file and the saved states, and returns the latest of those and the saved snapshot, if any.
 // It adds no other member's revocation to an established table, because the saved ledger belongs to that table as it is.
-func (s *Service) load(config Config) (latest savedState, snapshot *identity.Snapshot, err error) {
-	if err := errors.Join(config.FS.MakeDirectory(stateDirectory), config.FS.SyncDirectory(".")); err != nil {
+func (p *statePersister) load(config Config) (latest statefile.State, snapshot *identity.Snapshot, err error) {
+	if err := errors.Join(config.FS.MakeDirectory(statefile.Directory), config.FS.SyncDirectory(".")); err != nil {
 		return latest, nil, err
 	}
-	states, votes, err := s.state.load()
+	states, votes, err := p.state.load()
 	if err != nil {
 		return latest, nil, err
 	}
-	snapshot, err = s.snapshots.load(s.network.Authority)
-	if isFatalLoadError(err) {
+	snapshot, err = p.snapshots.load(p.network.Authority)
+	if statefile.IsFatalLoadError(err) {
 		return latest, nil, err
 	} else if err != nil {
-		s.logger.Warn("skipped a damaged membership snapshot", "error", err)
+		p.logger.Warn("skipped a damaged membership snapshot", "error", err)
 	}
 	// Without its snapshot, a table does not tell which members have yet to answer. It then counts as lost.
 	hasOwnSnapshot := snapshot != nil && snapshot.Generation == states[0].NetworkGeneration
 	if hasOwnSnapshot {
-		s.table.generation = snapshot.Generation
+		p.directory.table.Generation = snapshot.Generation
 	}
-	archived, archiveFiles, err := loadArchive(config)
+	archived, archiveFiles, err := statefile.LoadArchive(config.FS, config.Account)
 	if err != nil {
-		s.logger.Warn("skipped a damaged tombstone file", "error", err)
+		p.logger.Warn("skipped a damaged tombstone file", "error", err)
 	}
-	s.state.obsoleteFiles = archiveFiles
-	s.loadMembers(archived)
-	founders := s.network.Founders
-	if s.table.generation == states[0].NetworkGeneration {
-		s.table.retirement = &retirementState{mark: states[0].Retirement}
+	p.state.obsoleteFiles = archiveFiles
+	p.loadMembers(archived)
+	founders := p.network.Founders
+	if p.directory.table.Generation == states[0].NetworkGeneration {
+		p.directory.table.Retirement = &membertable.RetirementState{Mark: states[0].Retirement}
 	}
-	if s.table.retirement.mark.Marker.IsMarker() {
+	if p.directory.table.Retirement.Mark.Marker.IsMarker() {
 		founders = nil // The saved table has those that are not retired.
 	}
 	for index := range founders {
-		s.storeMember(&founders[index])
+		p.merger.storeMember(&founders[index])
 	}
 	for _, latest = range states {
-		if err := latest.checkAuthority(s.network.Authority); err != nil {
+		if err := latest.CheckAuthority(p.network.Authority); err != nil {
 			return latest, nil, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
 		}
 		for _, member := range latest.RevokedRecords {
-			s.table.keepRevokedRecord(member)
+			p.directory.table.KeepRevokedRecord(member)
 		}
-		s.loadMembers(latest.Members)
+		p.loadMembers(latest.Members)
 	}
-	s.table.retirement = s.table.retirement.applyStatements(s.features.GetSet(), s.table.generation)
-	isNewIdentity, err := s.state.firstStartFile.isFor(s.key)
+	p.directory.table.Retirement = p.directory.table.Retirement.ApplyStatements(p.features.GetSet(), p.directory.table.Generation)
+	isNewIdentity, err := p.state.firstStartFile.IsFor(p.key)
 	if err != nil {
 		return latest, nil, err
 	}
-	s.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity && snapshot == nil)
-	s.storeFileRevocations(func(position placement.Position) bool {
-		return s.tableState != lifecycle.TableEstablished || position == s.position
+	p.directory.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity && snapshot == nil)
+	p.storeFileRevocations(func(position placement.Position) bool {
+		return p.directory.tableState != lifecycle.TableEstablished || position == p.position
 	})
 	if hasOwnSnapshot {
-		s.setSnapshot(snapshot)
-		s.finishRecovery()
+		p.directory.setSnapshot(snapshot)
+		p.directory.finishRecovery()
 	} else if states[0].NetworkGeneration > 0 {
-		s.tableState = lifecycle.TableLost
+		p.directory.tableState = lifecycle.TableLost
 	}
-	s.confirmation.laterActivations, s.leases.grantor = latest.LaterActivations, lease.Grantor{Grantees: latest.Grantees, Votes: votes}
-	s.leases.holder.Basis, s.leases.evictedSinceLapse = latest.LeaseBasis, latest.EvictedSinceLapse
-	s.leases.revocations.restore(latest.Acknowledgements)
-	s.leases.missedRemovals.restoreCounts(latest.MissedRemovals, s.leases.revocations.digest)
-	for _, saved := range latest.Version2Grantees {
-		s.leases.grantor.RecordGrantee(lease.Grantee{Position: saved.Position})
-	}
+	p.confirmation.laterActivations = latest.LaterActivations
+	p.leases.restoreState(&latest)
+	p.grants.restoreState(&latest, votes)
 	return latest, snapshot, nil
 }
 
 // storeFileRevocations stores the network file's revocations of the selected positions.
-func (s *Service) storeFileRevocations(isSelected func(placement.Position) bool) {
-	for index := range s.network.Revocations {
-		if revocation := &s.network.Revocations[index]; isSelected(revocation.Position()) {
-			s.storeMember(revocation)
+func (p *statePersister) storeFileRevocations(isSelected func(placement.Position) bool) {
+	for index := range p.network.Revocations {
+		if revocation := &p.network.Revocations[index]; isSelected(revocation.Position()) {
+			p.merger.storeMember(revocation)
 		}
 	}
 }
 
-func (s *Service) loadMembers(members []savedMember) {
+func (p *statePersister) loadMembers(members []membertable.SavedMember) {
 	for _, saved := range members {
-		if s.storeMember(saved.Member) {
-			s.table.setStoredAt(saved.Member.Position(), time.Unix(saved.StoredAtUnix, 0))
+		if p.merger.storeMember(saved.Member) {
+			p.directory.table.SetStoredAt(saved.Member.Position(), time.Unix(saved.StoredAtUnix, 0))
 		}
 	}
-}
-
-// checkAuthority returns an error unless s was saved in the network of authority. Before format version 3, only the certificates tell.
-func (s *savedState) checkAuthority(authority identity.PublicKey) error {
-	if s.Authority != nil {
-		if *s.Authority != authority {
-			return fmt.Errorf("its member table has authority %s, expected %s", s.Authority, authority)
-		}
-		return nil
-	}
-	for _, saved := range s.Members {
-		if err := saved.Member.Certificate.Verify(authority); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // SaveTable writes the table and empties the log.
-func (s *Service) SaveTable() error { return s.state.rewriteTable() }
+func (p *statePersister) SaveTable() error { return p.state.rewriteTable() }
 
 // SaveRemovals returns once every eviction and revocation in the table is durable. The removed members may not know of them,
 // so a node that forgot them in a power loss could acknowledge writes with those members in a group that has been replaced.
-func (s *Service) SaveRemovals() error {
-	return s.state.saveFirstChanges(s.state.lastRemovalChangeCount.Load())
+func (p *statePersister) SaveRemovals() error {
+	return p.state.saveFirstChanges(p.state.lastRemovalChangeCount.Load())
 }
 
-func (s *Service) takeChanges(hasEveryMember bool) savedState {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
-	s.publishVersion(s.urgentVersion) // The saved ledger must name the former holders of the saved table.
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.dropFormerGrantees()
-	standing := s.GetStanding()
-	return savedState{
-		NetworkGeneration: s.table.generation, Seal: s.sealer.buildSeal(standing),
-		Authority: &s.network.Authority, Members: s.table.takeUnsaved(hasEveryMember), Ledger: standing.Ledger.Export(standing.Retained, s.readClock()),
-		Unconfirmed: standing.Unconfirmed, IsActivationUnconfirmed: standing.IsActivationUnconfirmed, LaterActivations: slices.Clone(s.confirmation.laterActivations),
-		Grantees: slices.Clone(s.leases.grantor.Grantees), LeaseBasis: s.leases.holder.Basis, EvictedSinceLapse: slices.Clone(s.leases.evictedSinceLapse),
-		IsProvisional: s.tableState != lifecycle.TableEstablished, Acknowledgements: s.leases.revocations.export(),
-		MissedRemovals: s.leases.missedRemovals.exportCounts(s.leases.revocations.digest), RevokedRecords: s.table.takeRevokedRecords(hasEveryMember),
-		Retirement: s.table.retirement.mark,
+func (p *statePersister) takeChanges(hasEveryMember bool) statefile.State {
+	p.updateMutex.Lock()
+	defer p.updateMutex.Unlock()
+	p.views.publishVersion(p.views.urgentVersion) // The saved ledger must name the former holders of the saved table.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.grants.dropFormerGrantees()
+	localState := p.publisher.GetLocalState()
+	saved := statefile.State{
+		Authority: &p.network.Authority, NetworkGeneration: p.directory.table.Generation, Retirement: p.directory.table.Retirement.Mark,
+		Members: p.directory.table.TakeUnsaved(hasEveryMember), RevokedRecords: p.directory.table.TakeRevokedRecords(hasEveryMember),
+		IsProvisional: p.directory.tableState != lifecycle.TableEstablished,
+		Seal:          p.sealer.buildSeal(localState), Ledger: localState.Ledger.Export(localState.Retained, p.ledgers.readClock()),
+		Unconfirmed: localState.Unconfirmed, IsActivationUnconfirmed: localState.IsActivationUnconfirmed,
+		LaterActivations: slices.Clone(p.confirmation.laterActivations),
 	}
+	p.leases.exportState(&saved)
+	p.grants.exportState(&saved)
+	return saved
 }
 
-func (s *Service) listVotes() []lease.MemberID {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.Clone(s.leases.grantor.Votes)
+func (p *statePersister) listVotes() []lease.MemberID {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return slices.Clone(p.grants.grantor.Votes)
+}
+
+// GetSaveError returns why the latest save of the member table has failed, or nil. It never blocks.
+func (p *statePersister) GetSaveError() error {
+	if err := p.state.saveError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

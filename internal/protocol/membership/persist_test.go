@@ -12,8 +12,10 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -21,7 +23,7 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 	disk := memfs.New(1)
 	service := newIdleService(t, newIdleConfigOn(t, disk))
 	for index := range 1000 {
-		service.storeMember(newUnsignedMember(index, 1))
+		service.storeMember(fakemember.NewUnsigned(index, 1))
 	}
 	if err := service.state.saveChanges(); err != nil {
 		t.Fatal(err)
@@ -31,7 +33,7 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 		operations = append(operations, fmt.Sprint(operation, " ", name))
 		return nil
 	})
-	service.storeMember(newUnsignedMember(7, 2))
+	service.storeMember(fakemember.NewUnsigned(7, 2))
 	if err := service.state.saveChanges(); err != nil {
 		t.Fatal(err)
 	}
@@ -39,8 +41,8 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 	for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationWrite, memfs.OperationSync} {
 		expected = append(expected, fmt.Sprint(operation, " membership/log"))
 	}
-	if !slices.Equal(operations, expected) || service.state.logFile.size > 512 {
-		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.state.logFile.size, expected)
+	if !slices.Equal(operations, expected) || service.state.logFile.Size > 512 {
+		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.state.logFile.Size, expected)
 	}
 }
 
@@ -59,7 +61,7 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 				t.Fatalf("failed operation %d: recovered step %d, but step %d was saved", failedIndex, step, savedStep)
 			}
 			for recent := max(1, step-memberCount+1); recent <= step; recent++ {
-				expected := newUnsignedMember(recent%memberCount, uint64(recent))
+				expected := fakemember.NewUnsigned(recent%memberCount, uint64(recent))
 				if actual := recovered.FindMember(expected.Position()); !reflect.DeepEqual(actual, expected) {
 					t.Fatalf("failed operation %d: recovered step %d with record %+v, expected %+v", failedIndex, step, actual, expected)
 				}
@@ -74,7 +76,7 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 			return nil
 		})
 		for step := 1; step <= stepCount; step++ {
-			service.storeMember(newUnsignedMember(step%memberCount, uint64(step)))
+			service.storeMember(fakemember.NewUnsigned(step%memberCount, uint64(step)))
 			service.confirmation.laterActivations = make([]placement.Position, step)
 			save := service.state.saveChanges
 			if step%5 == 0 {
@@ -95,13 +97,13 @@ func TestLogIsMergedIntoTheTable(t *testing.T) {
 	service := n.services[0]
 	var expected *identity.Member
 	for sequence := range uint64(200) {
-		expected = newUnsignedMember(0, sequence+1)
+		expected = fakemember.NewUnsigned(0, sequence+1)
 		expected.State = identity.StateDeparted
 		service.storeMember(expected)
 		service.state.requestSave()
 		n.scheduler.RunFor(2 * time.Second)
-		if log := service.state.logFile; log.logEnd > minLogLimitBytes+4096 || log.size > 2*(minLogLimitBytes+4096) {
-			t.Fatalf("the log uses %d of %d bytes, expected about %d of twice that at most", log.logEnd, log.size, minLogLimitBytes)
+		if log := service.state.logFile; log.LogEnd > minLogLimitBytes+4096 || log.Size > 2*(minLogLimitBytes+4096) {
+			t.Fatalf("the log uses %d of %d bytes, expected about %d of twice that at most", log.LogEnd, log.Size, minLogLimitBytes)
 		}
 	}
 	if n.restartAfterPowerLoss(0); !reflect.DeepEqual(n.services[0].FindMember(expected.Position()), expected) {
@@ -114,23 +116,23 @@ func TestFormatVersion1Loads(t *testing.T) {
 	n := startTestNetwork(t, 9)
 	n.processes[0].Crash()
 	n.disks[0] = memfs.New(1)
-	if err := n.disks[0].MakeDirectory(stateDirectory); err != nil {
+	if err := n.disks[0].MakeDirectory(statefile.Directory); err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range []string{"table", "votes"} {
 		content, err := os.ReadFile("testdata/" + name + "-v1")
 		if err == nil {
-			err = vfs.ReplaceFile(n.disks[0], stateDirectory+"/"+name, content)
+			err = vfs.ReplaceFile(n.disks[0], statefile.Directory+"/"+name, content)
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	n.startMember(0)
-	standing := n.services[0].GetStanding()
-	complete := standing.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete
-	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(complete, standing.Responsibility) || len(n.services[0].leases.grantor.Votes) != 1 {
-		t.Errorf("loaded state %s, previously complete keys %v and votes %v; expected departed, the whole range and one vote", state, complete, n.services[0].leases.grantor.Votes)
+	localState := n.services[0].GetLocalState()
+	complete := localState.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete
+	if state := n.getState(0, 8); state != identity.StateDeparted || !slices.Equal(complete, localState.Responsibility) || len(n.services[0].grants.grantor.Votes) != 1 {
+		t.Errorf("loaded state %s, previously complete keys %v and votes %v; expected departed, the whole range and one vote", state, complete, n.services[0].grants.grantor.Votes)
 	}
 }
 
@@ -138,28 +140,28 @@ func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 	const entryCount = 3
 	config := newIdleConfigOn(t, memfs.New(1))
 	file := newIdleService(t, config).state.logFile
-	if err := file.resetLog(); err != nil {
+	if err := file.ResetLog(); err != nil {
 		t.Fatal(err)
 	}
 	for index := range uint8(entryCount) {
-		if err := file.appendEntry(savedState{Generation: 1, Grantees: []lease.Grantee{{PanelSize: index + 1}}}); err != nil {
+		if err := file.AppendEntry(statefile.State{Generation: 1, Grantees: []lease.Grantee{{PanelSize: index + 1}}}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	content, err := file.read()
+	content, err := file.Read()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for offset := range int(file.logEnd) {
-		damaged, damagedIndex := slices.Clone(content), offset/(int(file.logEnd)/entryCount)
+	for offset := range int(file.LogEnd) {
+		damaged, damagedIndex := slices.Clone(content), offset/(int(file.LogEnd)/entryCount)
 		damaged[offset] ^= 1
-		if err := vfs.ReplaceFile(config.FS, file.name, damaged); err != nil {
+		if err := vfs.ReplaceFile(config.FS, file.Name, damaged); err != nil {
 			t.Fatal(err)
 		}
-		expected := []savedState{{Generation: 1, Grantees: []lease.Grantee{{PanelSize: 1}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 2}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 3}}}}
+		expected := []statefile.State{{Generation: 1, Grantees: []lease.Grantee{{PanelSize: 1}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 2}}}, {Generation: 1, Grantees: []lease.Grantee{{PanelSize: 3}}}}
 		expected = slices.Delete(expected, damagedIndex, damagedIndex+1)
 		isTail := damagedIndex == entryCount-1
-		if entries, err := file.loadLog(1); !reflect.DeepEqual(entries, expected) || (err == nil) != isTail {
+		if entries, err := file.LoadLog(1); !reflect.DeepEqual(entries, expected) || (err == nil) != isTail {
 			t.Fatalf("damage at offset %d: loaded %+v with error %v, expected %+v, and an error unless the last entry is damaged", offset, entries, err, expected)
 		}
 	}
@@ -171,18 +173,18 @@ func TestLogOverwritesItsBlocksAfterARewrite(t *testing.T) {
 	var sequence uint64
 	// Each cycle has fewer entries than the last, so that stale entries follow them.
 	for _, cycle := range []struct{ entryCount, maxGrowthCount int }{{100, 8}, {50, 0}, {1, 0}, {0, 0}} {
-		size, growthCount := service.state.logFile.size, 0
+		size, growthCount := service.state.logFile.Size, 0
 		if err := service.SaveTable(); err != nil {
 			t.Fatal(err)
 		}
 		for range cycle.entryCount {
 			sequence++
-			service.storeMember(newUnsignedMember(0, sequence))
+			service.storeMember(fakemember.NewUnsigned(0, sequence))
 			service.confirmation.laterActivations = make([]placement.Position, sequence%7)
 			if err := service.state.saveChanges(); err != nil {
 				t.Fatal(err)
 			}
-			info, err := disk.Stat(service.state.logFile.name)
+			info, err := disk.Stat(service.state.logFile.Name)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -195,7 +197,7 @@ func TestLogOverwritesItsBlocksAfterARewrite(t *testing.T) {
 		}
 		crashed := disk.Clone()
 		crashed.Crash()
-		entries, err := newStateFile(newIdleConfigOn(t, crashed), "log").loadLog(service.state.generation)
+		entries, err := newStateFile(newIdleConfigOn(t, crashed), "log").LoadLog(service.state.generation)
 		if len(entries) != cycle.entryCount || err != nil {
 			t.Errorf("loaded %d entries with error %v, expected %d and none", len(entries), err, cycle.entryCount)
 		}

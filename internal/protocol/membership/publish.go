@@ -1,22 +1,18 @@
 package membership
 
 import (
+	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
-	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
 // Building a view takes time in proportion to the table, and so does the rate of changes. Therefore only changes near the
 // local node are published at once. To the rest of the node, a deferred change looks like gossip that arrived later.
 const (
-	// neighborhoodSize is in active members on each side, on each ring. It covers the groups of the node's range and the members nearby those.
-	neighborhoodSize = 3 * quorum.GroupSize
 	// The delay is viewDelayPerMember for each member, and grows with their square above quadraticDelayCount: 8 s at 40,000.
 	// By calculation, 0.04% of the requests then find that their group has changed, and are repeated.
 	viewDelayPerMember  = 50 * time.Microsecond
@@ -26,156 +22,174 @@ const (
 // tableVersion counts the changes of the table that were stored without a new view.
 type tableVersion uint64
 
-// viewChange is the step from one view to the next.
+// viewChange is a viewTransition to the table at version.
 type viewChange struct {
-	// These fields are a snapshot of the Service. previous is nil before the first view.
-	version                               tableVersion
-	previous                              *View
-	self                                  *identity.Member
-	present, evicted, revoked, departures []*identity.Member
-	unanswered                            []placement.Position
-	retirement                            *retirementState
+	memberview.Change
+	version tableVersion
+}
 
-	// compute sets these fields.
-	next             *View
-	exits, entries   []voting.FormerHolder
-	nearbyDepartures []nearbyDeparture
+// viewBuilder builds a View from the table, and publishes it with the changes of the ledger that follow from it.
+type viewBuilder struct {
+	*nodeContext
+	confirmation *confirmationState
+	directory    *memberDirectory
+	publisher    *localStatePublisher
+	ledgers      *ledgerUpdater
+
+	viewSignal sched.Signal
+	// viewMutex precedes mutex. It keeps all but one call of publishVersion out of its queue.
+	viewMutex sync.Mutex
+	// urgentVersion is that of the latest change in the neighborhood. updateMutex protects it.
+	urgentVersion tableVersion
+
+	// mutex protects the fields below.
+
+	// The view has the changes up to viewVersion.
+	tableVersion, viewVersion tableVersion
+	// unseenVersion has stored the latest nearby eviction that is no former holder.
+	unseenVersion tableVersion
+	// departures has the members that were evicted or revoked, or began to leave, since the last view.
+	departures []*identity.Member
 }
 
 // beginViewChange requires mutex.
-func (s *Service) beginViewChange() *viewChange {
-	change := &viewChange{version: s.tableVersion, self: s.getSelf(), present: make([]*identity.Member, 0, len(s.table.members)), departures: s.departures}
-	for _, member := range s.table.members {
+func (b *viewBuilder) beginViewChange() *viewChange {
+	change := &viewChange{version: b.tableVersion, Change: memberview.Change{
+		Self: b.directory.getSelf(), Present: make([]*identity.Member, 0, len(b.directory.table.Members)), Departures: b.departures,
+	}}
+	for _, member := range b.directory.table.Members {
 		switch member.GetState() {
 		case identity.StateActive:
-			change.present = append(change.present, member)
+			change.Present = append(change.Present, member)
 		case identity.StateRevoked:
 			if member.IsPendingRevocation() {
-				change.revoked, change.evicted = append(change.revoked, member), append(change.evicted, member)
+				change.Revoked, change.Evicted = append(change.Revoked, member), append(change.Evicted, member)
 			}
 		case identity.StateDeparted:
 			if member.State != identity.StateDeparted { // It has not finished a leave.
-				change.evicted = append(change.evicted, member)
+				change.Evicted = append(change.Evicted, member)
 			}
 		default:
-			change.present = append(change.present, member)
-			if incarnation := member.GetRelativeIncarnation(); incarnation > 1 || incarnation == 1 && s.isFounder[member.Position()] {
-				change.evicted = append(change.evicted, member) // It is returning.
+			change.Present = append(change.Present, member)
+			if incarnation := member.GetRelativeIncarnation(); incarnation > 1 || incarnation == 1 && b.directory.isFounder[member.Position()] {
+				change.Evicted = append(change.Evicted, member) // It is returning.
 			}
 		}
 	}
-	change.unanswered, change.retirement = s.recovery.listFirstUnanswered(), s.table.retirement
-	if standing := s.GetStanding(); standing != nil {
-		change.previous = standing.View
+	change.Unanswered, change.Retirement = b.directory.recovery.listFirstUnanswered(), b.directory.table.Retirement
+	if localState := b.publisher.GetLocalState(); localState != nil {
+		change.Previous = localState.View
 	}
 	return change
 }
 
-// buildView returns the view of the snapshot. base is as in newView.
-func (c *viewChange) buildView(base *placement.Ring) *View {
-	view := newView(c.self, c.present, base)
-	if c.previous != nil {
-		view.evictionIndex = c.previous.evictionIndex
-	}
-	view.evictionIndex = view.evictionIndex.derive(c.evicted, base.GetRingCount())
-	view.evicted = c.evicted
-	view.Unanswered, view.retirement = c.unanswered, c.retirement
-	var revocations revocation.Index
-	if c.previous != nil {
-		revocations = c.previous.Revocations
-	}
-	view.Revocations = revocations.Derive(c.revoked, c.present, view.presentRing)
-	return view
-}
-
-// compute does nearly all the work of a change, and needs no lock.
-func (c *viewChange) compute() {
-	c.next = c.buildView(c.previous.presentRing)
-	c.next.inheritPanels(c.previous)
-	c.exits, c.nearbyDepartures = listGroupExits(c.previous, c.next), c.listNearbyDepartures()
-	c.entries = compareGroups(c.next, c.previous, c.next.listTrackedKeys()).holders // The ledger has no entrant elsewhere.
-}
-
 // publishView publishes the table. The caller holds mutex.
-func (s *Service) publishView() { s.publishViewWith(nil) }
+func (b *viewBuilder) publishView() { b.publishViewWith(nil) }
 
 // publishViewWith is publishView, and withholds the votes in stale from the same instant.
-func (s *Service) publishViewWith(stale record.RangeSet) {
-	change := s.beginViewChange()
-	change.compute()
-	s.applyViewChange(change, stale)
+func (b *viewBuilder) publishViewWith(stale record.RangeSet) {
+	change := b.beginViewChange()
+	change.Compute()
+	b.applyViewChange(change, stale)
 }
 
 // applyViewChange publishes change.next in place of change.previous. The caller holds mutex.
-func (s *Service) applyViewChange(change *viewChange, stale record.RangeSet) {
-	view := change.next
-	hasUnseenDeparture := s.unseenVersion > s.viewVersion || view.GetSnapshot().Marker != s.GetStanding().GetSnapshot().Marker
-	s.viewVersion, s.departures = change.version, s.departures[len(change.departures):]
-	s.updateStanding(func(standing *Standing) {
-		s.markUnconfirmed(standing, view)
-		s.applyViewToLedger(standing, change)
-		standing.Ledger.InterruptKeys(stale)
+func (b *viewBuilder) applyViewChange(change *viewChange, stale record.RangeSet) {
+	view := change.Next
+	hasUnseenDeparture := b.unseenVersion > b.viewVersion || view.GetSnapshot().Marker != b.publisher.GetLocalState().GetSnapshot().Marker
+	b.viewVersion, b.departures = change.version, b.departures[len(change.Departures):]
+	b.publisher.updateLocalState(func(localState *LocalState) {
+		b.confirmation.markUnconfirmed(localState, view)
+		b.ledgers.applyViewToLedger(localState, change)
+		localState.Ledger.InterruptKeys(stale)
 		if hasUnseenDeparture {
-			standing.Ledger.NoteUnseenDepartures()
+			localState.Ledger.NoteUnseenDepartures()
 		}
-		standing.View, standing.Unconfirmed = view, standing.Unconfirmed.Intersect(view.Responsibility)
+		localState.View, localState.Unconfirmed = view, localState.Unconfirmed.Intersect(view.Responsibility)
 		if !view.Self.IsPresent() {
-			standing.LeaseExpiry = 0
+			localState.LeaseExpiry = 0
 		}
 	})
-	if hasUnseenDeparture || len(change.nearbyDepartures) > 0 {
-		s.coverageSignal.Notify()
+	if hasUnseenDeparture || len(change.NearbyDepartures) > 0 {
+		b.publisher.coverageSignal.Notify()
 	}
 }
 
 // flushView publishes the deferred changes, if any. The caller holds mutex.
-func (s *Service) flushView() {
-	if s.viewVersion < s.tableVersion {
-		s.publishView()
+func (b *viewBuilder) flushView() {
+	if b.viewVersion < b.tableVersion {
+		b.publishView()
 	}
 }
 
 // refreshView publishes and returns a view with every change of the table before the call.
-func (s *Service) refreshView() *View {
-	s.mutex.RLock()
-	version := s.tableVersion
-	s.mutex.RUnlock()
-	s.publishVersion(version)
-	return s.GetStanding().View
+func (b *viewBuilder) refreshView() *View {
+	b.mutex.RLock()
+	version := b.tableVersion
+	b.mutex.RUnlock()
+	b.publishVersion(version)
+	return b.publisher.GetLocalState().View
 }
 
 // publishVersion returns once the view has the changes up to version. Concurrent calls share a view, and compute it without mutex:
 // heartbeats need that, and must not wait for one view per record of a burst. See journal/decisions/congestion.md.
-func (s *Service) publishVersion(version tableVersion) {
-	s.viewMutex.Lock()
-	defer s.viewMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for s.viewVersion < version {
-		change := s.beginViewChange()
-		s.mutex.Unlock()
-		change.compute()
-		if s.mutex.Lock(); s.GetStanding().View == change.previous {
-			s.applyViewChange(change, nil)
+func (b *viewBuilder) publishVersion(version tableVersion) {
+	b.viewMutex.Lock()
+	defer b.viewMutex.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.viewVersion < version {
+		change := b.beginViewChange()
+		b.mutex.Unlock()
+		change.Compute()
+		if b.mutex.Lock(); b.publisher.GetLocalState().View == change.Previous {
+			b.applyViewChange(change, nil)
 		}
 	}
 }
 
-func (s *Service) getViewDelay() time.Duration {
-	count := time.Duration(len(s.GetStanding().members))
+func (b *viewBuilder) getViewDelay() time.Duration {
+	count := time.Duration(len(b.publisher.GetLocalState().Members))
 	return count * viewDelayPerMember * max(count, quadraticDelayCount) / quadraticDelayCount
 }
 
-func (s *Service) runViewUpdates() {
+func (b *viewBuilder) runViewUpdates() {
 	for {
-		s.viewSignal.Wait(sched.Forever)
-		sched.Sleep(s.runtime, s.getViewDelay())
-		s.refreshView()
+		b.viewSignal.Wait(sched.Forever)
+		sched.Sleep(b.runtime, b.getViewDelay())
+		b.refreshView()
 	}
 }
 
-// isInNeighborhood reports whether, on some ring, fewer than neighborhoodSize active members lie between the local node and member.
-func (v *View) isInNeighborhood(member *identity.Member) bool {
-	return v.ActiveCount <= 2*neighborhoodSize || member.Position() == v.Self.Position() ||
-		v.getNeighborhood().Contains(member.Certificate.GetRingPositions())
+// noteDeparture makes the next view account for member, which has just been stored, if it is evicted, revoked or leaving. The caller holds mutex.
+func (b *viewBuilder) noteDeparture(member *identity.Member) {
+	if (len(member.Evictions) > 0 || member.State == identity.StateLeaving || member.State == identity.StateRevoked) && member.Position() != b.position {
+		b.departures = append(b.departures, member)
+	}
+}
+
+// noteUnseenEviction undoes noteDeparture for member, an old eviction that has just been stored. The caller holds mutex.
+func (b *viewBuilder) noteUnseenEviction(member *identity.Member, isNear bool) {
+	if last := len(b.departures) - 1; last >= 0 && b.departures[last] == member {
+		b.departures = b.departures[:last]
+	}
+	if isNear {
+		b.unseenVersion = b.tableVersion + 1
+	}
+}
+
+// deferChange counts a change of the table that runViewUpdates publishes. The caller holds mutex.
+func (b *viewBuilder) deferChange() {
+	b.tableVersion++
+	b.viewSignal.Notify()
+}
+
+// addUrgentChange counts a change of the table, and returns the version that the caller must publish. A change of the node's
+// own record is published at once. The caller holds updateMutex and mutex.
+func (b *viewBuilder) addUrgentChange() tableVersion {
+	b.tableVersion++
+	if b.urgentVersion = b.tableVersion; b.directory.getSelf() != b.publisher.GetLocalState().Self {
+		b.publishView()
+	}
+	return b.urgentVersion
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
@@ -97,7 +99,7 @@ func (n *testNetwork) expectForgotten(moment string, observer, memberCount int) 
 	if count := len(service.ListMembers()); count != memberCount || service.getTombstoneDigest() != 0 {
 		n.Errorf("%s, member %d has %d records, expected %d and no tombstone", moment, observer, count, memberCount)
 	}
-	if named := service.GetStanding().ListNearbyEvictions(record.FullRange).Evicted; len(named) != 1 || !named[0].IsMarker() {
+	if named := service.GetLocalState().ListNearbyEvictions(record.FullRange).Evicted; len(named) != 1 || !named[0].IsMarker() {
 		n.Errorf("%s, member %d names the evictions %v, expected only the marker", moment, observer, named)
 	}
 }
@@ -108,8 +110,8 @@ func TestRetiredMemberStaysForgotten(t *testing.T) {
 	n.expectForgotten("after two snapshots", 1, 11)
 	n.pushRecords(n.keys[2], 1, n.file.Founders[0])
 	n.expectForgotten("after a replay", 1, 11)
-	if _, err := n.services[1].merge(n.file.Founders[:1], originPushed, nil); !errors.Is(err, errRetired) {
-		t.Errorf("merge() = %v, expected %v", err, errRetired)
+	if _, err := n.services[1].merge(n.file.Founders[:1], originPushed, nil); !errors.Is(err, memberview.ErrRetired) {
+		t.Errorf("merge() = %v, expected %v", err, memberview.ErrRetired)
 	}
 	n.scheduler.RunFor(2 * time.Second)
 	n.statements[1].set, n.statements[1].isIsolated = identity.NewStatementSet(nil), true
@@ -130,8 +132,8 @@ func TestNewcomerAndEmptyDiskDropRetiredFounders(t *testing.T) {
 	}
 	n.expectLeases("after the starts", 3, 15, true)
 	for index, expected := range map[int]voting.Disk{3: voting.DiskSuspect, 14: voting.DiskUnverified} {
-		standing := n.services[index].GetStanding()
-		if actual := standing.Ledger.BuildReport(standing.Retained[0], true).Disk; actual != expected {
+		localState := n.services[index].GetLocalState()
+		if actual := localState.Ledger.BuildReport(localState.Retained[0], true).Disk; actual != expected {
 			t.Errorf("member %d reports disk state %d, expected %d", index, actual, expected)
 		}
 	}
@@ -145,14 +147,14 @@ func TestRetiredMemberReturnsThroughJoining(t *testing.T) {
 	n.retireFirstMembers(3)
 	n.restartAfterPowerLoss(0)
 	for range 500 {
-		if n.scheduler.RunFor(10 * time.Millisecond); n.hasLease(0) && n.services[0].GetStanding().Self.State != identity.StateJoining {
+		if n.scheduler.RunFor(10 * time.Millisecond); n.hasLease(0) && n.services[0].GetLocalState().Self.State != identity.StateJoining {
 			t.Fatal("the retired member holds a lease without joining")
 		}
 	}
 	n.expectState("after the return", 0, identity.StateJoining)
 	n.expectLeases("after the return", 0, 1, true)
 	n.expectForgotten("after the return", 0, 12)
-	if incarnation := n.services[0].GetStanding().Self.Incarnation; incarnation != 2*identity.EraLength {
+	if incarnation := n.services[0].GetLocalState().Self.Incarnation; incarnation != 2*identity.EraLength {
 		t.Errorf("the returner has incarnation %d, expected the floor %d", incarnation, 2*identity.EraLength)
 	}
 }
@@ -168,7 +170,7 @@ func TestEvictedMemberWithAnEmptyDiskReturnsAfterTwoSnapshots(t *testing.T) {
 	n.restartFrom(0, memfs.New(1))
 	n.statements[0].isIsolated = true
 	n.scheduler.RunFor(time.Second)
-	if self := n.services[0].GetStanding().Self; self.Incarnation != 1 || n.getState(11, 0) != identity.StateDeparted {
+	if self := n.services[0].GetLocalState().Self; self.Incarnation != 1 || n.getState(11, 0) != identity.StateDeparted {
 		t.Fatalf("the member has incarnation %d and is %s, expected a refused return with 1", self.Incarnation, n.getState(11, 0))
 	}
 	n.statements[0].isIsolated = false
@@ -190,7 +192,7 @@ func TestOmissionRemovesNoPresentMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.publishTable(&retirement.Table{Latest: unpublished}, n.listAllIndexes()[1:]...)
-	if !n.services[1].GetStanding().GetSnapshot().Retires(getTenure(&n.file.Founders[0])) {
+	if !n.services[1].GetLocalState().GetSnapshot().Retires(membertable.GetTenure(&n.file.Founders[0])) {
 		t.Fatal("the empty snapshot does not retire the paused member")
 	}
 	for step := range 1000 {
@@ -199,7 +201,7 @@ func TestOmissionRemovesNoPresentMember(t *testing.T) {
 		}
 		n.scheduler.RunFor(10 * time.Millisecond)
 		for index, service := range n.services {
-			if count := service.GetStanding().ActiveCount; count != 12 {
+			if count := service.GetLocalState().ActiveCount; count != 12 {
 				t.Fatalf("member %d has %d active members, expected 12", index, count)
 			}
 		}
@@ -239,15 +241,15 @@ func TestOmittedHolderPreventsCoverage(t *testing.T) {
 	n.publishTable(table, 0)
 	service, key := n.services[0], record.Span(record.Key(n.certificates[1].Position))
 	expectMarkers := func(moment string, expectedCount int) {
-		if markers := service.GetStanding().ListCoverableMarkers(key); len(markers) != expectedCount {
+		if markers := service.GetLocalState().ListCoverableMarkers(key); len(markers) != expectedCount {
 			t.Errorf("%s, the coverable markers are %v, expected %d", moment, markers, expectedCount)
 		}
 	}
-	completeRange(service, service.GetStanding())
+	completeRange(service, service.GetLocalState())
 	expectMarkers("while the omitted member is in the group", 0)
 	n.scheduler.RunFor(evictionDuration)
 	expectMarkers("while it is a former holder", 0)
-	completeRange(service, service.GetStanding())
+	completeRange(service, service.GetLocalState())
 	expectMarkers("after a complete comparison", 1)
 }
 
@@ -255,18 +257,18 @@ func TestMarkerNeedsAComparisonAfterTheSnapshot(t *testing.T) {
 	n := startTestNetwork(t, 8)
 	service := n.services[0]
 	expectMarkers := func(moment string, expectedCount int) {
-		standing := service.GetStanding()
-		if markers := standing.ListCoverableMarkers(standing.Responsibility[0]); len(markers) != expectedCount {
+		localState := service.GetLocalState()
+		if markers := localState.ListCoverableMarkers(localState.Responsibility[0]); len(markers) != expectedCount {
 			t.Errorf("%s, the coverable markers are %v, expected %d", moment, markers, expectedCount)
 		}
 	}
-	completeRange(service, service.GetStanding())
+	completeRange(service, service.GetLocalState())
 	for snapshotCount := range 2 {
-		before := service.GetStanding()
+		before := service.GetLocalState()
 		n.publishSnapshot(0, 0)
 		completeRange(service, before)
 		expectMarkers("after a comparison that began before the snapshot", 0)
-		completeRange(service, service.GetStanding())
+		completeRange(service, service.GetLocalState())
 		expectMarkers("after a later one", snapshotCount+1)
 	}
 }
@@ -274,7 +276,7 @@ func TestMarkerNeedsAComparisonAfterTheSnapshot(t *testing.T) {
 func TestAcceptedLossAppliesToItsKeysAndMarker(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	n.retireFirstMembers(1)
-	service, retired := n.services[1], getTenure(&n.file.Founders[0])
+	service, retired := n.services[1], membertable.GetTenure(&n.file.Founders[0])
 	marker, lost, other := service.ResolveTenure(retired), record.Span(record.Key{1}), record.Span(record.Key{2})
 	accepted := retirement.AcceptedLoss{Marker: marker, Keys: record.RangeSet{lost}}
 	n.statements[1].add(accepted.Sign(n.authority, n.statements[1].set, 1))
@@ -301,7 +303,7 @@ func TestMemberThatAnsweredARecoveryStaysAnsweredOnceRetired(t *testing.T) {
 	n.scheduler.RunFor(2 * time.Second)
 	n.restartAfterPowerLoss(1)
 	n.expectForgotten("after a restart", 1, 11)
-	if unanswered := n.services[1].GetStanding().Unanswered; len(unanswered) > 0 {
+	if unanswered := n.services[1].GetLocalState().Unanswered; len(unanswered) > 0 {
 		t.Errorf("the unanswered members are %v, expected none", unanswered)
 	}
 }

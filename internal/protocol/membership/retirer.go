@@ -10,6 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -17,35 +19,41 @@ import (
 
 // retirer is the task that brings the table into line with the latest snapshot. It starts with the first snapshot.
 type retirer struct {
-	service *Service
-	signal  sched.Signal
-	start   sync.Once
-	// appliedSet and appliedGeneration are the inputs of the table's retirementState. Only the task uses them.
+	*nodeContext
+	state     *stateStore
+	directory *memberDirectory
+	publisher *localStatePublisher
+	views     *viewBuilder
+	merger    *recordMerger
+	own       *ownRecordWriter
+
+	signal sched.Signal
+	start  sync.Once
+	// appliedSet and appliedGeneration are the inputs of the table's RetirementState. Only the task uses them.
 	appliedSet        *identity.StatementSet
 	appliedGeneration identity.Generation
 }
 
 // requestPass never blocks.
 func (r *retirer) requestPass() {
-	if len(r.service.features.GetSet().List(identity.KindSnapshot)) > 0 {
-		r.start.Do(func() { r.service.runtime.Go(r.run) })
+	if len(r.features.GetSet().List(identity.KindSnapshot)) > 0 {
+		r.start.Do(func() { r.runtime.Go(r.run) })
 		r.signal.Notify()
 	}
 }
 
 func (r *retirer) run() {
-	s := r.service
-	for backoff := newRetryBackoff(s.network); ; {
+	for backoff := newRetryBackoff(r.network); ; {
 		if r.runPass() {
 			r.signal.Wait(sched.Forever)
 			backoff.Reset()
 			continue
 		}
 		// A node without a lease waits for this. One with a lease can only be waiting for another member.
-		if backoff.Max = newRetryBackoff(s.network).Max; s.hasLease() {
-			backoff.Max = s.network.LeaseDuration()
+		if backoff.Max = newRetryBackoff(r.network).Max; r.publisher.hasLease() {
+			backoff.Max = r.network.LeaseDuration()
 		}
-		r.signal.Wait(sched.AddJitter(s.runtime, backoff.NextDelay()))
+		r.signal.Wait(sched.AddJitter(r.runtime, backoff.NextDelay()))
 	}
 }
 
@@ -56,7 +64,7 @@ func (r *retirer) runPass() (isFinished bool) {
 	retired := r.listRetiredMembers()
 	confirmed := r.confirmRemovals(retired)
 	if len(confirmed) > 0 {
-		r.service.storeMembers(slices.DeleteFunc(slices.Clone(confirmed), r.tryRenewNewcomer), originHistory)
+		r.merger.storeMembers(slices.DeleteFunc(slices.Clone(confirmed), r.tryRenewNewcomer), originHistory)
 		r.applyStatements()
 	}
 	return !isOmitted && len(confirmed) == len(retired)
@@ -64,69 +72,66 @@ func (r *retirer) runPass() (isFinished bool) {
 
 // applyStatements applies the latest snapshot, and removes the retired tombstones.
 func (r *retirer) applyStatements() {
-	s := r.service
-	s.state.mutex.Lock() // Neither a save nor a change of the generation may come between the steps.
-	defer s.state.mutex.Unlock()
-	set, generation, state := s.features.GetSet(), s.getGeneration(), s.GetStanding().retirement
+	r.state.mutex.Lock() // Neither a save nor a change of the generation may come between the steps.
+	defer r.state.mutex.Unlock()
+	set, generation, state := r.features.GetSet(), r.directory.getGeneration(), r.publisher.GetLocalState().Retirement
 	if set != r.appliedSet || generation != r.appliedGeneration {
-		r.appliedSet, r.appliedGeneration, state = set, generation, state.applyStatements(set, generation)
+		r.appliedSet, r.appliedGeneration, state = set, generation, state.ApplyStatements(set, generation)
 	}
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previous := s.table.retirement
-	s.table.retirement = state
-	s.finishRecovery()
-	removedCount := s.table.removeRetiredTombstones(s.position)
-	if removedCount > 0 || state.mark != previous.mark {
-		s.logger.Info("applied a membership snapshot", "floor", state.mark.Floor, "retired_count", removedCount)
-		s.state.requestRewrite() // The log cannot describe a removal.
+	r.updateMutex.Lock()
+	defer r.updateMutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.directory.table.Retirement
+	r.directory.table.Retirement = state
+	r.directory.finishRecovery()
+	removedCount := r.directory.table.RemoveRetiredTombstones(r.position)
+	if removedCount > 0 || state.Mark != previous.Mark {
+		r.logger.Info("applied a membership snapshot", "floor", state.Mark.Floor, "retired_count", removedCount)
+		r.state.requestRewrite() // The log cannot describe a removal.
 	}
 	if removedCount > 0 || state != previous {
-		s.publishView()
+		r.views.publishView()
 	}
 }
 
 // renewOwnTenure raises the incarnation of a node that the snapshot omits, and reports whether that has to wait.
 // Only a lease shows that the node has not been evicted.
 func (r *retirer) renewOwnTenure() (isOmitted bool) {
-	s := r.service
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.getSelf().IsPresent() || !s.table.retirement.snapshot.Omits(getTenure(s.getSelf())) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.directory.getSelf().IsPresent() || !r.directory.table.Retirement.Snapshot.Omits(membertable.GetTenure(r.directory.getSelf())) {
 		return false
 	}
-	if !s.hasLease() {
+	if !r.publisher.hasLease() {
 		return true
 	}
-	s.raiseIncarnation()
+	r.own.raiseIncarnation()
 	return false
 }
 
 // tryRenewNewcomer reports whether evicted is the node's first record, and raises its incarnation in place of that eviction.
 // Every newcomer starts below the floor. As returners, 5 newcomers in one group would need rule 3.
 func (r *retirer) tryRenewNewcomer(evicted *identity.Member) bool {
-	s := r.service
-	if evicted.Position() != s.position {
+	if evicted.Position() != r.position {
 		return false
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	self := s.getSelf()
-	if s.tableState != lifecycle.TableInitial || self.Signature != evicted.Signature || self.GetState() != identity.StateJoining {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	self := r.directory.getSelf()
+	if r.directory.tableState != lifecycle.TableInitial || self.Signature != evicted.Signature || self.GetState() != identity.StateJoining {
 		return false
 	}
-	s.changeLedger((*voting.Ledger).DoubtEarlierTenures)
-	s.raiseIncarnation()
+	r.publisher.changeLedger((*voting.Ledger).DoubtEarlierTenures)
+	r.own.raiseIncarnation()
 	return true
 }
 
 // listRetiredMembers returns the present members that the snapshot retires.
 func (r *retirer) listRetiredMembers() []*identity.Member {
-	view := r.service.refreshView()
-	return slices.DeleteFunc(slices.Clone(view.members), func(member *identity.Member) bool {
-		return !view.GetSnapshot().Retires(getTenure(member))
+	view := r.views.refreshView()
+	return slices.DeleteFunc(slices.Clone(view.Members), func(member *identity.Member) bool {
+		return !view.GetSnapshot().Retires(membertable.GetTenure(member))
 	})
 }
 
@@ -152,22 +157,21 @@ func (r *retirer) confirmRemovals(retired []*identity.Member) (evicted []*identi
 
 // selectPeers returns the node's panel, and a few members that are not retired. In an old table, most of the panel may be.
 func (r *retirer) selectPeers() []*identity.Member {
-	s := r.service
-	view := s.GetStanding().View
-	listed := slices.DeleteFunc(slices.Clone(view.members), func(member *identity.Member) bool {
-		return member == view.Self || member.State != identity.StateActive || view.GetSnapshot().Retires(getTenure(member))
+	view := r.publisher.GetLocalState().View
+	listed := slices.DeleteFunc(slices.Clone(view.Members), func(member *identity.Member) bool {
+		return member == view.Self || member.State != identity.StateActive || view.GetSnapshot().Retires(membertable.GetTenure(member))
 	})
-	return appendDistinct(view.findPanel(s.position, 1), s.drawResponsive(listed, quorum.Intersecting)...)
+	return memberview.AppendDistinct(view.ListPanel(r.position), r.drawResponsive(listed, quorum.Intersecting)...)
 }
 
 // pollPeers returns a tally for each of retired, and those of peers that have answered.
 func (r *retirer) pollPeers(peers, retired []*identity.Member) (tallies []retirement.RemovalTally, responsive []*identity.Member) {
 	var request wire.ConfirmRetirement
 	for _, member := range retired {
-		request.Tenures = append(request.Tenures, getTenure(member))
+		request.Tenures = append(request.Tenures, membertable.GetTenure(member))
 	}
-	tallies, fanout := make([]retirement.RemovalTally, len(retired)), r.service.client.NewFanout(transport.ClassControl, controlTimeout)
-	r.service.sendToAll(fanout, peers, wire.Encode(wire.MethodConfirmRetirement, &request))
+	tallies, fanout := make([]retirement.RemovalTally, len(retired)), r.client.NewFanout(transport.ClassControl, controlTimeout)
+	r.sendToAll(fanout, peers, wire.Encode(wire.MethodConfirmRetirement, &request))
 	for message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		reply, _ := rpc.Decode[wire.ConfirmRetirementReply](message)
 		if reply == nil || len(reply.IsForgotten) != len(retired) {
@@ -183,13 +187,12 @@ func (r *retirer) pollPeers(peers, retired []*identity.Member) (tallies []retire
 
 // handleConfirm answers wire.MethodConfirmRetirement. A table that is not established lacks members for other reasons.
 func (r *retirer) handleConfirm(request *wire.ConfirmRetirement) transport.Message {
-	s := r.service
 	if len(request.Tenures) > wire.MaxRetirementQueryCount {
 		return wire.StatusMalformed.NewReply()
-	} else if !s.HasEstablishedTable() {
+	} else if !r.directory.HasEstablishedTable() {
 		return wire.StatusNotVoting.NewReply()
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.table.confirmRetirement(request, s.hasLease())
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.directory.table.ConfirmRetirement(request, r.publisher.hasLease())
 }

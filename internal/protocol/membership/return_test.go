@@ -18,7 +18,7 @@ func (n *testNetwork) applyEvents(index int, events ...lifecycle.Event) {
 	service := n.services[index]
 	n.processes[index].Go(func() {
 		for _, event := range events {
-			if err := service.ApplyEvent(service.GetStanding().Self, event); err != nil {
+			if err := service.ApplyEvent(service.GetLocalState().Self, event); err != nil {
 				n.Errorf("event %d of member %d: %v", event, index, err)
 			}
 		}
@@ -155,7 +155,7 @@ func TestReturnedFounderIsListedAsReturning(t *testing.T) {
 	n.scheduler.RunFor(evictionDuration)
 	n.restartAfterPowerLoss(0)
 	n.scheduler.RunFor(3 * time.Second)
-	view := n.services[9].GetStanding().View
+	view := n.services[9].GetLocalState().View
 	if actual := view.ListNearbyEvictions(view.Responsibility[0]).Returned; !slices.Contains(actual, n.certificates[0].Position) {
 		t.Errorf("the returned members are %v, expected the founder", actual)
 	}

@@ -1,17 +1,15 @@
 package membership
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 )
 
 // The authority cannot tell a partition from a loss. So a revoked member, unlike an evicted one, may hold a lease and give leased grants
@@ -31,9 +29,9 @@ func (l *revocationLog) addMember(member, previous *identity.Member) {
 	if member.State != identity.StateRevoked {
 		return
 	}
-	l.digest ^= computeRecordID(member)
+	l.digest ^= membertable.ComputeRecordID(member)
 	if previous != nil && previous.State == identity.StateRevoked {
-		l.digest ^= computeRecordID(previous)
+		l.digest ^= membertable.ComputeRecordID(previous)
 	} else {
 		l.positions = append(l.positions, member.Position())
 	}
@@ -51,31 +49,15 @@ func (l *revocationLog) noteHeartbeat(position placement.Position, digest wire.V
 	return true
 }
 
-// savedAcknowledgements is the durable part of a revocationLog. The member table has the revocations, but not their order.
-type savedAcknowledgements struct {
-	_      struct{} `cbor:",toarray"`
-	Digest wire.Version
-	// Latest is the end of revocationLog.positions.
-	Latest   []placement.Position
-	Grantees []savedAcknowledgement
-}
-
-// savedAcknowledgement is a grantee that has all but the last MissingCount revocations.
-type savedAcknowledgement struct {
-	_            struct{} `cbor:",toarray"`
-	Position     placement.Position
-	MissingCount uint8
-}
-
 // export returns nil if there is nothing to save. It leaves out the grantees that lack more revocations than a panel has members.
-func (l *revocationLog) export() *savedAcknowledgements {
+func (l *revocationLog) export() *statefile.Acknowledgements {
 	if len(l.acknowledgedCounts) == 0 {
 		return nil
 	}
-	saved, latestCount := &savedAcknowledgements{Digest: l.digest}, 0
+	saved, latestCount := &statefile.Acknowledgements{Digest: l.digest}, 0
 	for _, position := range slices.SortedFunc(maps.Keys(l.acknowledgedCounts), placement.Position.Compare) {
 		if missingCount := len(l.listUnacknowledged(position)); missingCount <= quorum.PanelSize {
-			saved.Grantees, latestCount = append(saved.Grantees, savedAcknowledgement{Position: position, MissingCount: uint8(missingCount)}), max(latestCount, missingCount)
+			saved.Grantees, latestCount = append(saved.Grantees, statefile.Acknowledgement{Position: position, MissingCount: uint8(missingCount)}), max(latestCount, missingCount)
 		}
 	}
 	saved.Latest = slices.Clone(l.positions[len(l.positions)-latestCount:])
@@ -83,7 +65,7 @@ func (l *revocationLog) export() *savedAcknowledgements {
 }
 
 // restore follows the loading of the table. If that has other revocations than at the save, no grantee is known to have any.
-func (l *revocationLog) restore(saved *savedAcknowledgements) {
+func (l *revocationLog) restore(saved *statefile.Acknowledgements) {
 	if saved == nil || saved.Digest != l.digest {
 		return
 	}
@@ -97,85 +79,4 @@ func (l *revocationLog) restore(saved *savedAcknowledgements) {
 // listUnacknowledged returns the revoked members that the member at position may still regard as present.
 func (l *revocationLog) listUnacknowledged(position placement.Position) []placement.Position {
 	return l.positions[l.acknowledgedCounts[position]:]
-}
-
-func (s *Service) getRevocationDigest() wire.Version {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.leases.revocations.digest
-}
-
-// countRevokedGrantors counts the revoked members that subject may regard as present, and that would be on its panel. The caller holds mutex.
-func (s *Service) countRevokedGrantors(subject placement.Position) (count int) {
-	revoked := s.leases.revocations.listUnacknowledged(subject)
-	if len(revoked) == 0 {
-		return 0
-	}
-	for _, position := range s.selectPanelWith(subject, revoked, func(member *identity.Member) bool { return member.GetState() == identity.StateActive }) {
-		if slices.Contains(revoked, position) {
-			count++
-		}
-	}
-	return count
-}
-
-// isKeyRevoked reports whether any position of publicKey is revoked. An authority that has lost part of its ledger may not know the others.
-// Those get no grant, and so are evicted.
-func (t *table) isKeyRevoked(publicKey identity.PublicKey) bool {
-	position, found := t.positions[publicKey]
-	return found && t.findMember(position).State == identity.StateRevoked
-}
-
-// IsKeyRevoked reports whether the authority has revoked a certificate of publicKey.
-func (s *Service) IsKeyRevoked(publicKey identity.PublicKey) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.table.isKeyRevoked(publicKey)
-}
-
-// checkReturn returns an error if member, which supersedes known, would bring a revoked key back at another position.
-func (s *Service) checkReturn(member, known *identity.Member) error {
-	if known != nil && !known.IsPresent() && member.IsPresent() && s.IsKeyRevoked(member.Certificate.PublicKey) {
-		return fmt.Errorf("member %s cannot return, because its public key %s is revoked", member.Position(), member.Certificate.PublicKey)
-	}
-	return nil
-}
-
-// revocationDeliveryTimeout is below the limit of a call of api.Node.
-const revocationDeliveryTimeout = 20 * time.Second
-
-// ConfirmRevocations follows ApplyRevocations, and returns an error unless another present member has saved each of revocations.
-// This node may be cut off, or among the revoked ones and about to be stopped.
-func (s *Service) ConfirmRevocations(revocations []identity.Member) error {
-	if !s.deliverRevocations(s.refreshView().findPanel(s.position, 1), revocations) {
-		return errors.New("no other member has confirmed the revocations; use the gateway of a member that is connected and not revoked")
-	}
-	return nil
-}
-
-// deliverRevocations reports whether, for each of revocations, another present member among panel has saved it.
-func (s *Service) deliverRevocations(panel []*identity.Member, revocations []identity.Member) bool {
-	deadline := s.runtime.Now().Add(revocationDeliveryTimeout)
-	for page := range slices.Chunk(revocations, gossipPageSize) {
-		fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
-		s.sendToAll(fanout, panel, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: page, IsSaveRequired: true}))
-		for isSaved := false; !isSaved; {
-			reply, ok := fanout.Receive(controlTimeout)
-			if !ok || s.runtime.Now() > deadline {
-				return false
-			}
-			isSaved = reply.GetStatus() == wire.StatusOK
-		}
-	}
-	return true
-}
-
-// mayConfirm reports whether the node may confirm to the peer with senderKey that it has saved pushed.
-func (s *Service) mayConfirm(senderKey identity.PublicKey, pushed []identity.Member) bool {
-	if len(pushed) > 0 && pushed[0].State == identity.StateRevoked {
-		return s.GetStanding().Self.IsPresent()
-	}
-	// A checkpoint that covers the marker of the snapshot may not list the records of an omitted tenure that enters a group later.
-	sender := s.FindSender(senderKey)
-	return sender != nil && (!sender.IsPresent() || !s.GetStanding().GetSnapshot().Omits(getTenure(sender)))
 }

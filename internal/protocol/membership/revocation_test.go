@@ -15,7 +15,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	signer, subject := n.services[0], n.certificates[1].Position
 	expectCount := func(moment string, expected int) {
 		t.Helper()
-		if actual := signer.countRevokedGrantors(subject); actual != expected {
+		if actual := signer.grants.countRevokedGrantors(subject); actual != expected {
 			t.Errorf("%s, countRevokedGrantors = %d, expected %d", moment, actual, expected)
 		}
 	}
@@ -23,7 +23,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	if err := signer.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[2], identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
-	signer.leases.revocations.noteHeartbeat(subject, n.services[1].getRevocationDigest())
+	signer.grants.revocations.noteHeartbeat(subject, n.services[1].grants.getRevocationDigest())
 	expectCount("after a heartbeat without the revocation", 1)
 	n.scheduler.RunFor(8 * time.Second)
 	expectCount("after heartbeats with it", 0)
@@ -35,7 +35,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	n.restartAfterPowerLoss(0)
 	signer = n.services[0]
 	expectCount("after a second revocation and a restart", 1)
-	if actual := signer.leases.revocations.listUnacknowledged(subject); actual[0] != n.certificates[3].Position {
+	if actual := signer.grants.revocations.listUnacknowledged(subject); actual[0] != n.certificates[3].Position {
 		t.Errorf("the subject may lack the revocation of %v, expected the second", actual)
 	}
 }
@@ -63,18 +63,18 @@ func TestRevocationExcludesEveryPositionOfAKey(t *testing.T) {
 func TestUnseenRevokedNewcomerEndsCompleteness(t *testing.T) {
 	n := startTestNetwork(t, 20)
 	service := n.services[0]
-	completeRange(service, service.GetStanding())
+	completeRange(service, service.GetLocalState())
 	keys := record.Span(record.Key(n.certificates[3].Position))
 	keys.First[0]++ // The node is now the seventh nearest.
 	keys.Last = keys.First
 	newcomer := identity.IssueCertificate(n.authority, deriveTestKey(99).Public(), placement.Position(keys.First))
-	if state := service.GetStanding().Ledger.GetState(keys); state != voting.StateComplete {
+	if state := service.GetLocalState().Ledger.GetState(keys); state != voting.StateComplete {
 		t.Fatalf("the key has state %d before the revocation, expected complete", state)
 	}
 	if err := service.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, newcomer, identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
-	ledger := service.GetStanding().Ledger
+	ledger := service.GetLocalState().Ledger
 	if state, holder := ledger.GetState(keys), ledger.ListFormerHolders(keys).FindHolder(newcomer.Position); state != voting.StateFetching || holder == nil {
 		t.Errorf("the key has state %d and the former holder %v, expected fetching and the newcomer", state, holder)
 	}
@@ -83,7 +83,7 @@ func TestUnseenRevokedNewcomerEndsCompleteness(t *testing.T) {
 func TestUnseenLeaversDisplaceTogether(t *testing.T) {
 	n := startTestNetwork(t, 20)
 	service := n.services[0]
-	completeRange(service, service.GetStanding())
+	completeRange(service, service.GetLocalState())
 	key := record.Key(n.certificates[3].Position)
 	key[0]-- // The node is now the sixth nearest.
 	var leavers []*identity.Member
@@ -93,7 +93,7 @@ func TestUnseenLeaversDisplaceTogether(t *testing.T) {
 		leavers = append(leavers, &identity.Member{Certificate: identity.IssueCertificate(n.authority, deriveTestKey(98+index).Public(), position), Incarnation: 1, State: identity.StateLeaving})
 	}
 	service.storeMembers(leavers, originPulled)
-	if state := service.GetStanding().Ledger.GetState(record.Span(key)); state != voting.StateFetching {
+	if state := service.GetLocalState().Ledger.GetState(record.Span(key)); state != voting.StateFetching {
 		t.Errorf("the key has state %d, expected fetching", state)
 	}
 }

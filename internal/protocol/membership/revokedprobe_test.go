@@ -24,7 +24,7 @@ func TestNewcomerFetchesTheLastAddressOfARevokedMember(t *testing.T) {
 	n.scheduler.RunFor(n.file.LeaseDuration())
 	n.startMember(founderCount)
 	n.scheduler.RunFor(3 * n.file.LeaseDuration())
-	last := n.services[founderCount].table.revokedRecords[revocation.Position()]
+	last := n.services[founderCount].table.RevokedRecords[revocation.Position()]
 	if last == nil || !slices.Equal(last.Addresses, expected) {
 		t.Errorf("the newcomer's last record of the revoked member is %+v, expected the addresses %v", last, expected)
 	}

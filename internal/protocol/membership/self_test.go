@@ -26,19 +26,19 @@ func TestExitIsDurableWhenPublished(t *testing.T) {
 			n := startTestNetwork(t, 9)
 			service, result := n.services[0], errors.New("ApplyEvent did not return")
 			n.disks[0].SetInterceptor(func(memfs.Operation, string) error {
-				if service.GetStanding().Self.State != identity.StateActive {
+				if service.GetLocalState().Self.State != identity.StateActive {
 					return syscall.EROFS // No save succeeds after the publication.
 				}
 				return testCase.diskError
 			})
-			n.processes[0].Go(func() { result = service.ApplyEvent(service.GetStanding().Self, testCase.event) })
+			n.processes[0].Go(func() { result = service.ApplyEvent(service.GetLocalState().Self, testCase.event) })
 			n.scheduler.RunFor(time.Second)
-			if state := service.GetStanding().Self.State; !errors.Is(result, testCase.diskError) || state != testCase.expectedState {
+			if state := service.GetLocalState().Self.State; !errors.Is(result, testCase.diskError) || state != testCase.expectedState {
 				t.Fatalf("got state %v and error %v, expected %v and %v", state, result, testCase.expectedState, testCase.diskError)
 			}
 			n.disks[0].SetInterceptor(nil)
 			n.restartAfterPowerLoss(0)
-			if state := n.services[0].GetStanding().Self.State; state != testCase.expectedState {
+			if state := n.services[0].GetLocalState().Self.State; state != testCase.expectedState {
 				t.Errorf("the state is %v after a power loss, expected %v", state, testCase.expectedState)
 			}
 		})

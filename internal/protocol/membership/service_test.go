@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -69,7 +70,7 @@ func startTestNetwork(t *testing.T, memberCount int) *testNetwork {
 func (n *testNetwork) admitMember(position placement.Position) identity.Certificate {
 	certificate := identity.IssueCertificate(n.authority, deriveTestKey(len(n.keys)).Public(), position)
 	n.keys, n.certificates, n.disks = append(n.keys, certificate.PublicKey), append(n.certificates, certificate), append(n.disks, memfs.New(1))
-	if err := CreateFirstStartFile(n.disks[len(n.disks)-1], nil, deriveTestKey(len(n.keys)-1)); err != nil {
+	if err := statefile.CreateFirstStartFile(n.disks[len(n.disks)-1], nil, deriveTestKey(len(n.keys)-1)); err != nil {
 		n.Fatal(err)
 	}
 	n.services, n.processes = append(n.services, nil), append(n.processes, nil)
@@ -103,7 +104,7 @@ func (n *testNetwork) startMember(index int) {
 }
 
 func (n *testNetwork) hasLease(index int) bool {
-	return n.services[index].GetStanding().HasLease(n.processes[index].Now())
+	return n.services[index].GetLocalState().HasLease(n.processes[index].Now())
 }
 
 func (n *testNetwork) expectLeases(moment string, first, end int, expected bool) {
@@ -137,7 +138,7 @@ func TestMinorityLosesItsLeaseBeforeItIsEvicted(t *testing.T) {
 		if index < minorityCount {
 			expected = memberCount
 		}
-		if actual := service.GetStanding().ActiveCount; actual != expected {
+		if actual := service.GetLocalState().ActiveCount; actual != expected {
 			t.Errorf("member %d sees %d active members, expected %d", index, actual, expected)
 		}
 	}
@@ -145,7 +146,7 @@ func TestMinorityLosesItsLeaseBeforeItIsEvicted(t *testing.T) {
 	n.scheduler.RunFor(10 * time.Second)
 	n.expectLeases("after the heal", 0, memberCount, true)
 	for index := range minorityCount {
-		if actual := n.getState(memberCount-1, index); actual != identity.StateJoining || !n.services[index].GetStanding().Self.IsPresent() {
+		if actual := n.getState(memberCount-1, index); actual != identity.StateJoining || !n.services[index].GetLocalState().Self.IsPresent() {
 			t.Errorf("member %d returned as %s, expected joining", index, actual)
 		}
 	}
@@ -156,15 +157,15 @@ func TestLeaseSurvivesTheLossOfOneRoundsTargets(t *testing.T) {
 		n := startTestNetwork(t, 40)
 		n.scheduler.RunFor(10 * time.Second)
 		service := n.services[0]
-		leasedAt := service.GetStanding().LeasedAt
+		leasedAt := service.GetLocalState().LeasedAt
 		var cut []identity.PublicKey
-		for _, member := range service.GetStanding().findPanel(service.position, 1)[firstIndex:][:quorum.PanelSize/2+1] {
+		for _, member := range service.GetLocalState().ListPanel(service.position)[firstIndex:][:quorum.PanelSize/2+1] {
 			cut = append(cut, member.Certificate.PublicKey)
 		}
 		n.links.Partition(n.keys[:1], cut)
 		n.scheduler.RunFor(time.Minute)
-		if standing := service.GetStanding(); !n.hasLease(0) || standing.LeasedAt != leasedAt {
-			t.Errorf("without 9 panel members from index %d: lease = %v since %d, expected a lease since %d", firstIndex, n.hasLease(0), standing.LeasedAt, leasedAt)
+		if localState := service.GetLocalState(); !n.hasLease(0) || localState.LeasedAt != leasedAt {
+			t.Errorf("without 9 panel members from index %d: lease = %v since %d, expected a lease since %d", firstIndex, n.hasLease(0), localState.LeasedAt, leasedAt)
 		}
 	}
 }
@@ -176,8 +177,8 @@ func TestEvenSplitEvictsNobody(t *testing.T) {
 	heal()
 	n.scheduler.RunFor(time.Minute)
 	for index, service := range n.services {
-		if standing := service.GetStanding(); standing.ActiveCount != 16 || standing.Self.Incarnation != 0 {
-			t.Errorf("member %d sees %d active members and has incarnation %d, expected 16 and 0", index, standing.ActiveCount, standing.Self.Incarnation)
+		if localState := service.GetLocalState(); localState.ActiveCount != 16 || localState.Self.Incarnation != 0 {
+			t.Errorf("member %d sees %d active members and has incarnation %d, expected 16 and 0", index, localState.ActiveCount, localState.Self.Incarnation)
 		}
 	}
 }
@@ -234,33 +235,33 @@ func TestEvictionWithoutQuorumIsRejected(t *testing.T) {
 	}
 }
 
-// completeRange applies complete comparisons of the whole range, which began at standing.
-func completeRange(service *Service, standing *Standing) {
-	for _, keys := range standing.Responsibility {
-		service.ApplyComparison(voting.Comparison{Keys: keys, Epoch: standing.Ledger.GetEpoch(), Outcome: voting.OutcomeComplete}, nil)
+// completeRange applies complete comparisons of the whole range, which began at localState.
+func completeRange(service *Service, localState *LocalState) {
+	for _, keys := range localState.Responsibility {
+		service.ApplyComparison(voting.Comparison{Keys: keys, Epoch: localState.Ledger.GetEpoch(), Outcome: voting.OutcomeComplete}, nil)
 	}
 }
 
-func hasHistory(standing *Standing) bool {
-	return len(standing.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete)+len(standing.Ledger.ListResolvedKeys()) > 0
+func hasHistory(localState *LocalState) bool {
+	return len(localState.Ledger.Export(nil, voting.Clock{}).PreviouslyComplete)+len(localState.Ledger.ListResolvedKeys()) > 0
 }
 
 func TestLapsedLeaseDiscardsReconciliation(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	service := n.services[0]
-	responsibility := service.GetStanding().Responsibility
-	completeRange(service, service.GetStanding())
-	if standing := service.GetStanding(); standing.Ledger.IsCatchingUp() || !standing.MayVoteAbsent(n.processes[0].Now(), responsibility[0]) {
+	responsibility := service.GetLocalState().Responsibility
+	completeRange(service, service.GetLocalState())
+	if localState := service.GetLocalState(); localState.Ledger.IsCatchingUp() || !localState.MayVoteAbsent(n.processes[0].Now(), responsibility[0]) {
 		t.Fatal("the member may not vote after it has reconciled its range")
 	}
-	beforeLapse := service.GetStanding()
+	beforeLapse := service.GetLocalState()
 	n.processes[0].Pause()
 	n.scheduler.RunFor(6 * time.Second)
 	n.processes[0].Resume()
 	n.scheduler.RunFor(time.Second)
 	completeRange(service, beforeLapse)
-	if standing := service.GetStanding(); !n.hasLease(0) || standing.MayVote(n.processes[0].Now(), responsibility[0]) {
-		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(0), standing.Ledger.IsCatchingUp())
+	if localState := service.GetLocalState(); !n.hasLease(0) || localState.MayVote(n.processes[0].Now(), responsibility[0]) {
+		t.Errorf("lease = %v, catching up = %v; expected a new lease and no vote", n.hasLease(0), localState.Ledger.IsCatchingUp())
 	}
 }
 
@@ -297,7 +298,7 @@ func TestPartialRoundsKeepThePanelReached(t *testing.T) {
 	if now := n.processes[0].Now(); service.leases.holder.MeasureSilence(startedAt, now) != now.Sub(startedAt) {
 		t.Errorf("the panel has been reached for %v, expected %v", service.leases.holder.MeasureSilence(startedAt, now), now.Sub(startedAt))
 	}
-	for _, member := range service.GetStanding().findPanel(service.position, 1) {
+	for _, member := range service.GetLocalState().ListPanel(service.position) {
 		if count := counts[member.Certificate.PublicKey]; count < roundCount/3 {
 			t.Errorf("panel member %s got %d heartbeats in %d rounds, expected one in every 3", member.Position(), count, roundCount)
 		}

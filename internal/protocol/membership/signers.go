@@ -5,9 +5,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
-	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
 // signerKeys has the public keys that the authority has bound to the positions of signers.
@@ -15,22 +12,22 @@ type signerKeys map[placement.Position]identity.PublicKey
 
 // listSigners returns the other admitted members, in any state but stolen, that have validly signed evicted. It adds their keys to keys,
 // and asks reporters for those that the node lacks, because they may have joined and left during its absence.
-func (s *Service) listSigners(evicted *identity.Member, keys signerKeys, reporters []*identity.Member) (valid []placement.Position) {
+func (r *disputeResolver) listSigners(evicted *identity.Member, keys signerKeys, reporters []*identity.Member) (valid []placement.Position) {
 	var signers []placement.Position
 	for _, vote := range evicted.Evictions {
-		if known := s.FindMember(vote.Signer); known != nil && !s.features.GetSet().IsCertificateVoid(known.Certificate) {
+		if known := r.directory.FindMember(vote.Signer); known != nil && !r.features.GetSet().IsCertificateVoid(known.Certificate) {
 			keys[vote.Signer] = known.Certificate.PublicKey
 		}
 		signers = append(signers, vote.Signer)
 	}
 	for _, reporter := range reporters {
 		if signers = slices.DeleteFunc(signers, func(position placement.Position) bool { return keys[position] != identity.PublicKey{} }); len(signers) > 0 {
-			s.fetchSignerKeys(reporter, signers, keys)
+			r.fetchSignerKeys(reporter, signers, keys)
 		}
 	}
-	message, isCounted := evicted.BuildEvictionMessage(s.network.Authority), map[identity.PublicKey]bool{evicted.Certificate.PublicKey: true}
+	message, isCounted := evicted.BuildEvictionMessage(r.network.Authority), map[identity.PublicKey]bool{evicted.Certificate.PublicKey: true}
 	for _, vote := range evicted.Evictions {
-		if key, found := keys[vote.Signer]; found && !isCounted[key] && !s.IsKeyStolen(key) && key.Verify(message, vote.Signature) {
+		if key, found := keys[vote.Signer]; found && !isCounted[key] && !r.directory.IsKeyStolen(key) && key.Verify(message, vote.Signature) {
 			isCounted[key] = true
 			valid = append(valid, vote.Signer)
 		}
@@ -41,11 +38,11 @@ func (s *Service) listSigners(evicted *identity.Member, keys signerKeys, reporte
 // countNonSigners returns lease.DisputeTally.NonSignerCount. excluded has the subject, its signers and the members that agree.
 // A member was active at the node's last lease if it was on that panel, and a founder until its first change of state.
 // It may have been out since if disputed, the evictions of this poll, shows a later record of it.
-func (s *Service) countNonSigners(disputed []*identity.Member, excluded []placement.Position) (count int) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, member := range s.GetStanding().findPanel(s.position, 1) {
-		wasActive := slices.Contains(s.leases.holder.Basis.Panel, getMemberID(member)) || member.GetRelativeIncarnation() == 0 && member.GetStateSequence() == 0
+func (r *disputeResolver) countNonSigners(disputed []*identity.Member, excluded []placement.Position) (count int) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, member := range r.publisher.GetLocalState().ListPanel(r.position) {
+		wasActive := slices.Contains(r.leases.holder.Basis.Panel, getMemberID(member)) || member.GetRelativeIncarnation() == 0 && member.GetStateSequence() == 0
 		hasChanged := slices.ContainsFunc(disputed, func(later *identity.Member) bool {
 			return later.Position() == member.Position() && (later.Incarnation != member.Incarnation || later.GetStateSequence() != member.GetStateSequence())
 		})
@@ -57,27 +54,10 @@ func (s *Service) countNonSigners(disputed []*identity.Member, excluded []placem
 }
 
 // fetchSignerKeys adds the keys of the valid certificates that peer has for positions.
-func (s *Service) fetchSignerKeys(peer *identity.Member, positions []placement.Position, keys signerKeys) {
-	for _, member := range s.FetchRecords(peer, positions) {
-		if member.Certificate.Verify(s.network.Authority) == nil && !s.features.GetSet().IsCertificateVoid(member.Certificate) {
+func (r *disputeResolver) fetchSignerKeys(peer *identity.Member, positions []placement.Position, keys signerKeys) {
+	for _, member := range r.FetchRecords(peer, positions) {
+		if member.Certificate.Verify(r.network.Authority) == nil && !r.features.GetSet().IsCertificateVoid(member.Certificate) {
 			keys[member.Position()] = member.Certificate.PublicKey
 		}
 	}
-}
-
-// FetchRecords returns the records that peer has for positions, up to the first failed request. It neither verifies nor stores them.
-func (s *Service) FetchRecords(peer *identity.Member, positions []placement.Position) (members []identity.Member) {
-	for page := range slices.Chunk(positions, tombstonePageSize) {
-		request := wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Positions: page})
-		known, _ := rpc.Decode[wire.CompareTombstonesReply](s.client.Call(peer, transport.ClassControl, request, controlTimeout))
-		if known == nil || len(known.Versions) != len(page) {
-			break
-		}
-		records, ok := s.requestRecords(peer, known.Versions)
-		if !ok {
-			break
-		}
-		members = append(members, records...)
-	}
-	return members
 }

@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -13,6 +11,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 )
 
@@ -48,28 +48,15 @@ func (m missedRemovalsByGrantee) resetCounts(position placement.Position) (isCha
 	return !found || missed != m[position]
 }
 
-// savedMissedRemovals applies to a table whose revocations have RevocationDigest. The network file can add others at a start.
-type savedMissedRemovals struct {
-	_                struct{} `cbor:",toarray"`
-	RevocationDigest wire.Version
-	Grantees         []savedGranteeRemovals
-}
-
-type savedGranteeRemovals struct {
-	_        struct{} `cbor:",toarray"`
-	Position placement.Position
-	Missed   lease.MissedRemovals
-}
-
-func (m missedRemovalsByGrantee) exportCounts(revocationDigest wire.Version) savedMissedRemovals {
-	saved := savedMissedRemovals{RevocationDigest: revocationDigest}
+func (m missedRemovalsByGrantee) exportCounts(revocationDigest wire.Version) statefile.MissedRemovals {
+	saved := statefile.MissedRemovals{RevocationDigest: revocationDigest}
 	for _, position := range slices.SortedFunc(maps.Keys(m), placement.Position.Compare) {
-		saved.Grantees = append(saved.Grantees, savedGranteeRemovals{Position: position, Missed: m[position]})
+		saved.Grantees = append(saved.Grantees, statefile.GranteeRemovals{Position: position, Missed: m[position]})
 	}
 	return saved
 }
 
-func (m missedRemovalsByGrantee) restoreCounts(saved savedMissedRemovals, revocationDigest wire.Version) {
+func (m missedRemovalsByGrantee) restoreCounts(saved statefile.MissedRemovals, revocationDigest wire.Version) {
 	if saved.RevocationDigest != revocationDigest {
 		return
 	}
@@ -78,38 +65,19 @@ func (m missedRemovalsByGrantee) restoreCounts(saved savedMissedRemovals, revoca
 	}
 }
 
-// computeFullDigest covers every record and every tombstone.
-func (t *table) computeFullDigest() wire.Version { return t.computeDigest() ^ t.tombstones.digest }
-
-func (s *Service) computeFullDigest() wire.Version {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.table.computeFullDigest()
-}
-
-func (v *View) computeActiveDigest() wire.Version {
-	hash := sha256.New()
-	for _, member := range v.members {
-		if member.State == identity.StateActive {
-			hash.Write(member.Certificate.Position[:])
-		}
-	}
-	return wire.Version(binary.BigEndian.Uint64(hash.Sum(nil)))
-}
-
 // listWithoutLease returns those of silent that hold no lease, according to more members of their panels than may be dishonest.
 // silent must have every active member of view that has not answered.
-func (s *Service) listWithoutLease(view *View, silent []*identity.Member) []*identity.Member {
+func (g *leaseGrantor) listWithoutLease(view *View, silent []*identity.Member) []*identity.Member {
 	if len(silent) > maxSilentCount {
 		return nil
 	}
-	request := wire.ExcludeLeases{ActiveDigest: view.computeActiveDigest()}
+	request := wire.ExcludeLeases{ActiveDigest: view.ComputeActiveDigest()}
 	var grantors []*identity.Member
 	for _, member := range silent {
-		request.Silent, grantors = append(request.Silent, member.Position()), appendDistinct(grantors, view.findPanel(member.Position(), 1)...)
+		request.Silent, grantors = append(request.Silent, member.Position()), memberview.AppendDistinct(grantors, view.ListPanel(member.Position())...)
 	}
-	fanout, replyCounts := s.client.NewFanout(transport.ClassControl, controlTimeout), map[*identity.Member]int{}
-	s.sendToAll(fanout, slices.DeleteFunc(grantors, func(member *identity.Member) bool { return slices.Contains(silent, member) }), wire.Encode(wire.MethodExcludeLeases, &request))
+	fanout, replyCounts := g.client.NewFanout(transport.ClassControl, controlTimeout), map[*identity.Member]int{}
+	g.sendToAll(fanout, slices.DeleteFunc(grantors, func(member *identity.Member) bool { return slices.Contains(silent, member) }), wire.Encode(wire.MethodExcludeLeases, &request))
 	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		positions, _ := rpc.Decode[[]placement.Position](reply)
 		for _, member := range silent {
@@ -122,20 +90,20 @@ func (s *Service) listWithoutLease(view *View, silent []*identity.Member) []*ide
 }
 
 // handleExcludeLeases answers wire.MethodExcludeLeases.
-func (s *Service) handleExcludeLeases(request *wire.ExcludeLeases) transport.Message {
-	view := s.GetStanding().View
-	isSurveyed := quorum.GroupSize <= view.ActiveCount && view.ActiveCount <= maxSurveyedCount
-	if len(request.Silent) > maxSilentCount || len(request.Silent) > 0 && !isSurveyed || view.computeActiveDigest() != request.ActiveDigest {
+func (g *leaseGrantor) handleExcludeLeases(request *wire.ExcludeLeases) transport.Message {
+	view := g.publisher.GetLocalState().View
+	isSurveyed := quorum.GroupSize <= view.ActiveCount && view.ActiveCount <= memberview.MaxSurveyedCount
+	if len(request.Silent) > maxSilentCount || len(request.Silent) > 0 && !isSurveyed || view.ComputeActiveDigest() != request.ActiveDigest {
 		return wire.StatusViewMismatch.NewReply()
 	}
-	if len(request.Silent) == 0 && s.isDiskFailed() { // A restart would restore an earlier view.
+	if len(request.Silent) == 0 && g.isDiskFailed() { // A restart would restore an earlier view.
 		return wire.StatusDiskFailed.NewReply()
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
 	withoutLease := slices.DeleteFunc(slices.Clone(request.Silent), func(position placement.Position) bool {
-		missed, found := s.leases.missedRemovals[position]
-		grantee := s.leases.grantor.FindGrantee(position)
+		missed, found := g.missedRemovals[position]
+		grantee := g.grantor.FindGrantee(position)
 		return !found || grantee == nil || !missed.ExcludesLease(int(grantee.PanelSize), len(request.Silent)-1)
 	})
 	return wire.Encode(wire.StatusOK, &withoutLease)

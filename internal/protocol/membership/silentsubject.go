@@ -6,6 +6,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 )
 
@@ -13,16 +14,16 @@ import (
 // only ensures that this ends. It does end if each silent member either returns and sends the node a heartbeat, or is evicted without its vote.
 
 // mayActivateWithout reports whether each of silent has this node on its panel after the activation, and can be evicted without any newcomer.
-func (s *Service) mayActivateWithout(view *View, silent []*identity.Member) bool {
+func (a *activator) mayActivateWithout(view *View, silent []*identity.Member) bool {
 	if len(silent) > maxUnreachedCount {
 		return false
 	}
 	for _, subject := range silent {
-		panel := selectPanel(view.getActiveRing(), subject.Position(), 1, nil)
-		if !slices.Contains(panel, s.position) { // A displaced member that accepts no connections would not dial an active node.
+		panel := memberview.SelectPanel(view.GetActiveRing(), subject.Position())
+		if !slices.Contains(panel, a.position) { // A displaced member that accepts no connections would not dial an active node.
 			return false
 		}
-		if !lease.IsEvictableBy(s.countPossibleSigners(view, subject), len(panel)) {
+		if !lease.IsEvictableBy(a.countPossibleSigners(view, subject), len(panel)) {
 			return false
 		}
 	}
@@ -30,10 +31,10 @@ func (s *Service) mayActivateWithout(view *View, silent []*identity.Member) bool
 }
 
 // countPossibleSigners counts the members that stay on the panel of subject once every joining member is active, are confirmed, and find subject silent too.
-func (s *Service) countPossibleSigners(view *View, subject *identity.Member) (signerCount int) {
-	fanout := s.client.NewFanout(transport.ClassControl, controlTimeout)
+func (a *activator) countPossibleSigners(view *View, subject *identity.Member) (signerCount int) {
+	fanout := a.client.NewFanout(transport.ClassControl, controlTimeout)
 	request := wire.Encode(wire.MethodConfirmSilence, &wire.ConfirmSilence{Subject: subject.Position()})
-	for _, member := range view.GetMembers(selectPanel(view.GetFutureRing(), subject.Position(), 1, nil)) {
+	for _, member := range view.GetMembers(memberview.SelectPanel(view.GetFutureRing(), subject.Position())) {
 		if member.State == identity.StateActive {
 			fanout.Send(member, request)
 		}
@@ -50,13 +51,13 @@ func (s *Service) countPossibleSigners(view *View, subject *identity.Member) (si
 }
 
 // handleConfirmSilence answers wire.MethodConfirmSilence.
-func (s *Service) handleConfirmSilence(request *wire.ConfirmSilence) transport.Message {
-	standing := s.GetStanding()
-	subject := standing.GetMember(request.Subject)
-	if subject == nil || !standing.isOnPanel(request.Subject) || !s.hasLease() || standing.IsActivationUnconfirmed {
+func (a *activator) handleConfirmSilence(request *wire.ConfirmSilence) transport.Message {
+	localState := a.publisher.GetLocalState()
+	subject := localState.GetMember(request.Subject)
+	if subject == nil || !localState.IsOnPanel(request.Subject) || !a.publisher.hasLease() || localState.IsActivationUnconfirmed {
 		return wire.StatusRefused.NewReply()
 	}
-	if s.newPingRound(standing.View).reachAll([]*identity.Member{subject}) {
+	if a.newPingRound(localState.View).reachAll([]*identity.Member{subject}) {
 		return wire.StatusRefused.NewReply()
 	}
 	return wire.StatusOK.NewReply()

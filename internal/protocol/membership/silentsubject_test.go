@@ -7,11 +7,12 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
 // addPanelNewcomers starts a newcomer at each of the first count panel points of the member at subjectIndex, and returns their indexes.
 func (n *testNetwork) addPanelNewcomers(subjectIndex, count int) (indexes []int) {
-	points := computePanelPoints(n.certificates[subjectIndex].Position)
+	points := memberview.ComputePanelPoints(n.certificates[subjectIndex].Position)
 	for _, point := range points[:count] {
 		indexes = append(indexes, len(n.keys))
 		n.admitMember(placement.Position(point))
@@ -22,7 +23,7 @@ func (n *testNetwork) addPanelNewcomers(subjectIndex, count int) (indexes []int)
 }
 
 func TestPausedSubjectDelaysOnlyTheConfirmationInALargeNetwork(t *testing.T) {
-	n := startTestNetwork(t, maxSurveyedCount+1)
+	n := startTestNetwork(t, memberview.MaxSurveyedCount+1)
 	newcomer := n.addPanelNewcomers(0, 1)[0]
 	service, heal := n.services[newcomer], n.isolate(0)
 	n.processes[newcomer].Go(func() {
@@ -31,12 +32,12 @@ func TestPausedSubjectDelaysOnlyTheConfirmationInALargeNetwork(t *testing.T) {
 		}
 	})
 	n.scheduler.RunFor(2 * time.Second)
-	if standing := service.GetStanding(); standing.Self.State != identity.StateActive || !standing.IsActivationUnconfirmed {
-		t.Fatalf("the state is %v and unconfirmed = %t, expected an unconfirmed activation", standing.Self.State, standing.IsActivationUnconfirmed)
+	if localState := service.GetLocalState(); localState.Self.State != identity.StateActive || !localState.IsActivationUnconfirmed {
+		t.Fatalf("the state is %v and unconfirmed = %t, expected an unconfirmed activation", localState.Self.State, localState.IsActivationUnconfirmed)
 	}
 	heal()
 	n.scheduler.RunFor(6 * time.Second)
-	if service.GetStanding().IsActivationUnconfirmed {
+	if service.GetLocalState().IsActivationUnconfirmed {
 		t.Error("the activation is unconfirmed after the subject's return")
 	}
 }
@@ -62,7 +63,7 @@ func TestActivationLeavesASilentSubjectEvictable(t *testing.T) {
 			}
 			// No survey succeeds without these members.
 			var panel []placement.Position
-			for _, member := range n.services[0].GetStanding().findPanel(n.certificates[0].Position, 1) {
+			for _, member := range n.services[0].GetLocalState().ListPanel(n.certificates[0].Position) {
 				panel = append(panel, member.Position())
 			}
 			n.isolate(n.listIndexes(panel, false)[1:][:maxUnreachedCount+1]...)
@@ -76,7 +77,7 @@ func TestActivationLeavesASilentSubjectEvictable(t *testing.T) {
 		{"the silent member would send no heartbeat", 1, func(n *testNetwork, newcomers []int) int {
 			service := n.services[newcomers[0]]
 			index := slices.IndexFunc(n.certificates, func(certificate identity.Certificate) bool {
-				return !slices.Contains(selectPanel(service.GetStanding().presentRing, certificate.Position, 1, nil), service.position)
+				return !slices.Contains(memberview.SelectPanel(service.GetLocalState().PresentRing, certificate.Position), service.position)
 			})
 			n.isolate(index)
 			return index
@@ -88,7 +89,7 @@ func TestActivationLeavesASilentSubjectEvictable(t *testing.T) {
 			service, silent := n.services[newcomers[0]], n.certificates[testCase.silence(n, newcomers)].Position
 			actual := !testCase.expected
 			n.processes[newcomers[0]].Go(func() {
-				view := service.GetStanding().View
+				view := service.GetLocalState().View
 				actual = service.mayActivateWithout(view, []*identity.Member{view.GetMember(silent)})
 			})
 			n.scheduler.RunFor(2 * time.Second)

@@ -18,19 +18,15 @@ import (
 // snapshotRetryDelay limits the downloads of a node that cannot save a snapshot, or to which a member lies about its generation.
 const snapshotRetryDelay = time.Second
 
-// snapshotReceiver is the node for which a snapshotFetcher downloads.
-type snapshotReceiver interface {
-	getGeneration() identity.Generation
-	ApplySnapshot(content []byte) error
-}
-
 // snapshotFetcher downloads snapshots from the peers that claim a later generation, from one at a time.
 type snapshotFetcher struct {
 	runtime   sched.Runtime
 	client    *rpc.Client
 	logger    *slog.Logger
 	authority identity.PublicKey
-	receiver  snapshotReceiver
+	// getGeneration and applySnapshot are those of the node for which it downloads.
+	getGeneration func() identity.Generation
+	applySnapshot func(content []byte) error
 
 	mutex sync.Mutex // protects sources
 	// sources has the peers to ask. A task runs while it is not empty, and is asking the first.
@@ -71,14 +67,14 @@ func (f *snapshotFetcher) advanceSource() *identity.Member {
 	return f.sources[0]
 }
 
-// fetchSnapshot applies the snapshot of peer, unless the receiver is in that generation or a later one.
+// fetchSnapshot applies the snapshot of peer, unless the node is in that generation or a later one.
 func (f *snapshotFetcher) fetchSnapshot(peer *identity.Member) error {
 	content, err := f.appendPage(nil, peer)
 	if err != nil {
 		return err
 	}
 	header, err := identity.ParseSnapshotHeader(content, f.authority)
-	if err != nil || header.Generation <= f.receiver.getGeneration() {
+	if err != nil || header.Generation <= f.getGeneration() {
 		return err
 	}
 	for range (header.GetSnapshotSize() - 1) / wire.SnapshotPageSize {
@@ -86,7 +82,7 @@ func (f *snapshotFetcher) fetchSnapshot(peer *identity.Member) error {
 			return err
 		}
 	}
-	return f.receiver.ApplySnapshot(content)
+	return f.applySnapshot(content)
 }
 
 // appendPage appends the next page of the snapshot of peer to content.

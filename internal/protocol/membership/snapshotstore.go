@@ -8,18 +8,19 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 )
 
 // snapshotStore keeps the node's latest snapshot in a file, and serves it to peers. Calls of load and save must not overlap.
 type snapshotStore struct {
-	file *stateFile
+	file *statefile.File
 	// header is that of the file, or nil.
 	header atomic.Pointer[identity.SnapshotHeader]
 }
 
 // load returns nil for a missing file.
 func (s *snapshotStore) load(authority identity.PublicKey) (*identity.Snapshot, error) {
-	content, err := s.file.read()
+	content, err := s.file.Read()
 	if err != nil || content == nil {
 		return nil, err
 	}
@@ -32,7 +33,7 @@ func (s *snapshotStore) load(authority identity.PublicKey) (*identity.Snapshot, 
 
 // save durably stores content, which has header. After an error the file has either that or the previous snapshot.
 func (s *snapshotStore) save(header identity.SnapshotHeader, content []byte) error {
-	err := s.file.account.ReplaceFile(s.file.fs, s.file.name, content, &s.file.size)
+	err := s.file.ReplaceContent(content)
 	if err == nil {
 		s.header.Store(&header)
 	}
@@ -49,7 +50,7 @@ func (s *snapshotStore) encodeHeader() []byte {
 
 // handleGetSnapshot answers wire.MethodGetSnapshot.
 func (s *snapshotStore) handleGetSnapshot(request *wire.GetSnapshot) transport.Message {
-	file, err := s.file.fs.Open(s.file.name)
+	file, err := s.file.Open()
 	if err != nil {
 		return wire.StatusNotHeld.NewReply()
 	}

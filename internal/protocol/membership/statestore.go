@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -9,6 +8,8 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 )
 
@@ -23,7 +24,7 @@ const (
 // stateSource supplies what a stateStore saves.
 type stateSource interface {
 	// takeChanges returns the state with every member, or with those that changed since the previous call.
-	takeChanges(hasEveryMember bool) savedState
+	takeChanges(hasEveryMember bool) statefile.State
 	listVotes() []lease.MemberID
 }
 
@@ -41,37 +42,37 @@ type stateStore struct {
 	saveError atomic.Pointer[error]
 
 	mutex                              sched.Mutex // protects the fields up to attemptedAt
-	tableFile, logFile, firstStartFile *stateFile
+	tableFile, logFile, firstStartFile *statefile.File
 	// generation is that of the table file, or zero while the log may not be appended to.
 	generation uint64
 	// obsoleteFiles are removed once the table file has their content.
-	obsoleteFiles []*stateFile
+	obsoleteFiles []*statefile.File
 	// attemptCount saves have begun, the latest at attemptedAt.
 	attemptCount int64
 	attemptedAt  sched.Instant
 
 	votesMutex sched.Mutex // protects votesFile
-	votesFile  *stateFile
+	votesFile  *statefile.File
 }
 
 func newStateStore(config Config, source stateSource) *stateStore {
 	return &stateStore{
 		runtime: config.Runtime, logger: config.Logger, source: source, signal: config.Runtime.NewSignal(),
 		mutex: sched.NewMutex(config.Runtime), tableFile: newStateFile(config, "table"), logFile: newStateFile(config, "log"),
-		firstStartFile: &stateFile{fs: config.FS, account: config.Account, name: FirstStartFile},
+		firstStartFile: statefile.NewFirstStartFile(config.FS, config.Account),
 		votesMutex:     sched.NewMutex(config.Runtime), votesFile: newStateFile(config, "votes"),
 	}
 }
 
 // load returns the state of the table file followed by those of its log, and the votes. Peers can supply the table again,
 // so a damaged file is skipped, and makes the last state provisional. A file that cannot be read may be intact, and is an error.
-func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
-	table, tableErr := s.tableFile.loadState()
-	entries, logErr := s.logFile.loadLog(table.Generation)
-	votes, votesErr := s.votesFile.loadState()
-	states := append([]savedState{table}, entries...)
+func (s *stateStore) load() ([]statefile.State, []lease.MemberID, error) {
+	table, tableErr := s.tableFile.LoadState()
+	entries, logErr := s.logFile.LoadLog(table.Generation)
+	votes, votesErr := s.votesFile.LoadState()
+	states := append([]statefile.State{table}, entries...)
 	for _, err := range []error{tableErr, logErr, votesErr} {
-		if isFatalLoadError(err) {
+		if statefile.IsFatalLoadError(err) {
 			return nil, nil, err
 		} else if err != nil {
 			s.logger.Warn("skipped a damaged membership file", "error", err)
@@ -79,10 +80,6 @@ func (s *stateStore) load() ([]savedState, []lease.MemberID, error) {
 		}
 	}
 	return states, votes.SignedEvictions, nil
-}
-
-func isFatalLoadError(err error) bool {
-	return errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadable)
 }
 
 // noteChange makes the next periodic save or saveChanges write. The caller holds the lock under which takeChanges reads the change.
@@ -122,7 +119,7 @@ func (s *stateStore) saveLazily(interval time.Duration) error {
 		sched.Sleep(s.runtime, delay)
 		s.mutex.Lock()
 	}
-	shouldRewrite := s.logFile.logEnd > min(max(2*s.tableFile.size, minLogLimitBytes), maxLogLimitBytes)
+	shouldRewrite := s.logFile.LogEnd > min(max(2*s.tableFile.Size, minLogLimitBytes), maxLogLimitBytes)
 	if s.attemptCount > attemptCount && s.generation != 0 && !shouldRewrite {
 		return nil
 	}
@@ -152,7 +149,7 @@ func (s *stateStore) rewriteTable() error {
 }
 
 // saveBefore makes a record that is not in the table durable, and then calls publish, before a rewrite can drop the record.
-func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) error {
+func (s *stateStore) saveBefore(unpublished membertable.SavedMember, publish func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.saveState(false, unpublished); err != nil {
@@ -163,13 +160,13 @@ func (s *stateStore) saveBefore(unpublished savedMember, publish func() error) e
 
 // saveState appends the changes and unpublished to the log. It rewrites the table instead if shouldRewrite, at the first save of a process, and after
 // a failure, so that no entry ever follows a torn one. The caller holds mutex.
-func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) error {
+func (s *stateStore) saveState(shouldRewrite bool, unpublished ...membertable.SavedMember) error {
 	s.attemptCount, s.attemptedAt = s.attemptCount+1, s.runtime.Now()
 	changeCount, isLogReusable := s.changeCount.Load(), shouldRewrite && s.generation != 0
 	if !shouldRewrite && s.generation != 0 {
 		state := s.source.takeChanges(false)
 		state.Members = append(state.Members, unpublished...)
-		if state.Generation = s.generation; s.logFile.appendEntry(state) == nil {
+		if state.Generation = s.generation; s.logFile.AppendEntry(state) == nil {
 			s.finishSave(state, changeCount)
 			return nil
 		}
@@ -177,19 +174,19 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 	s.generation = 0
 	state := s.source.takeChanges(true)
 	state.Members, state.Generation = append(state.Members, unpublished...), drawID(s.runtime)
-	if err := s.tableFile.replaceState(state); err != nil {
+	if err := s.tableFile.ReplaceState(state); err != nil {
 		s.saveError.Store(&err)
 		return err
 	}
 	s.finishSave(state, changeCount)
 	if isLogReusable {
-		s.logFile.logEnd = 0
-	} else if err := s.logFile.resetLog(); err != nil {
+		s.logFile.LogEnd = 0
+	} else if err := s.logFile.ResetLog(); err != nil {
 		return err
 	}
 	s.generation = state.Generation
 	for ; len(s.obsoleteFiles) > 0; s.obsoleteFiles = s.obsoleteFiles[1:] {
-		if err := s.obsoleteFiles[0].remove(); err != nil {
+		if err := s.obsoleteFiles[0].Remove(); err != nil {
 			return err
 		}
 	}
@@ -197,22 +194,14 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...savedMember) e
 }
 
 // finishSave follows the save of state, which has changeCount changes. The caller holds mutex.
-func (s *stateStore) finishSave(state savedState, changeCount int64) {
+func (s *stateStore) finishSave(state statefile.State, changeCount int64) {
 	s.saveError.Store(nil)
 	if s.savedChangeCount.Store(changeCount); state.IsProvisional {
 		return
 	}
-	if err := s.firstStartFile.remove(); err != nil {
-		s.logger.Warn("cannot remove a file", "name", FirstStartFile, "error", err)
+	if err := s.firstStartFile.Remove(); err != nil {
+		s.logger.Warn("cannot remove a file", "name", statefile.FirstStartFile, "error", err)
 	}
-}
-
-// GetSaveError returns why the latest save of the member table has failed, or nil. It never blocks.
-func (s *Service) GetSaveError() error {
-	if err := s.state.saveError.Load(); err != nil {
-		return *err
-	}
-	return nil
 }
 
 // drawID returns a random number other than zero.
@@ -222,5 +211,9 @@ func drawID(runtime sched.Runtime) uint64 { return uint64(sched.DrawInt(runtime,
 func (s *stateStore) saveVotes() error {
 	s.votesMutex.Lock()
 	defer s.votesMutex.Unlock()
-	return s.votesFile.replaceState(savedState{SignedEvictions: s.source.listVotes()})
+	return s.votesFile.ReplaceState(statefile.State{SignedEvictions: s.source.listVotes()})
+}
+
+func newStateFile(config Config, name string) *statefile.File {
+	return statefile.New(config.FS, config.Account, name)
 }

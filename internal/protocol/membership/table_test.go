@@ -4,22 +4,23 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
 
 func TestOnlyDistantChangesAreDeferred(t *testing.T) {
 	service := newIdleService(t, newIdleConfig(t))
 	for index := range 200 {
-		service.storeMember(newUnsignedMember(index, 1))
+		service.storeMember(fakemember.NewUnsigned(index, 1))
 	}
-	service.publishView()
-	view, deferredCount := service.GetStanding().View, 0
+	service.views.publishView()
+	view, deferredCount := service.GetLocalState().View, 0
 	isNearby := map[*identity.Member]bool{}
 	for cell := range view.Ring.SplitCells(view.Responsibility) {
 		for _, member := range append(view.ListNearby(cell.Range.First, cell.Group), view.ListNearby(cell.Range.Last, cell.Group)...) {
 			isNearby[member] = true
 		}
 	}
-	for _, member := range view.members {
+	for _, member := range view.Members {
 		if member == view.Self {
 			continue
 		}
@@ -27,12 +28,12 @@ func TestOnlyDistantChangesAreDeferred(t *testing.T) {
 		changed.Sequence++
 		changed.Signature[0]++
 		service.storeMembers([]*identity.Member{&changed}, originPulled)
-		if service.GetStanding().GetMember(member.Position()) != &changed {
+		if service.GetLocalState().GetMember(member.Position()) != &changed {
 			if deferredCount++; isNearby[member] {
 				t.Errorf("the change of nearby member %s was deferred", member.Position())
 			}
 		}
-		if service.flushView(); service.GetStanding().GetMember(member.Position()) != &changed {
+		if service.views.flushView(); service.GetLocalState().GetMember(member.Position()) != &changed {
 			t.Errorf("the change of member %s is missing after flushView", member.Position())
 		}
 	}

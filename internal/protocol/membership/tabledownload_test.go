@@ -40,14 +40,14 @@ func TestLargeDifferenceIsFetchedOnceAndStoredTogether(t *testing.T) {
 	totalCount := 0
 	n := startWithLargeDifference(t, func(_ *simnet.Packet, requestedCount int) { totalCount += requestedCount })
 	service := n.services[0]
-	before := service.tableVersion
+	before := service.views.tableVersion
 	for _, other := range n.services[1:4] {
-		service.SyncTable(other.GetStanding().Self)
+		service.SyncTable(other.GetLocalState().Self)
 	}
 	n.scheduler.RunFor(time.Second)
 	const expected = downloadPageCount * gossipPageSize
-	if actual := service.GetStanding().JoiningCount; actual != expected || totalCount != expected || service.tableVersion != before+1 {
-		t.Errorf("%d records were requested, and %d stored in %d changes, expected %d in 1", totalCount, actual, service.tableVersion-before, expected)
+	if actual := service.GetLocalState().JoiningCount; actual != expected || totalCount != expected || service.views.tableVersion != before+1 {
+		t.Errorf("%d records were requested, and %d stored in %d changes, expected %d in 1", totalCount, actual, service.views.tableVersion-before, expected)
 	}
 }
 
@@ -58,10 +58,10 @@ func TestFailedDownloadKeepsItsPagesAndFailsTheExchange(t *testing.T) {
 		packet.IsDropped = pageCount >= downloadPageCount
 	})
 	isComplete := true
-	n.processes[0].Go(func() { isComplete = n.services[0].exchangeTables(n.services[1].GetStanding().Self) })
+	n.processes[0].Go(func() { isComplete = n.services[0].exchangeTables(n.services[1].GetLocalState().Self) })
 	n.scheduler.RunFor(controlTimeout + time.Second)
 	const expected = (downloadPageCount - 1) * gossipPageSize
-	if actual := n.services[0].GetStanding().JoiningCount; isComplete || actual != expected {
+	if actual := n.services[0].GetLocalState().JoiningCount; isComplete || actual != expected {
 		t.Errorf("exchangeTables returned %t with %d records, expected false and %d", isComplete, actual, expected)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -39,7 +40,7 @@ func (n *testNetwork) pushRecords(sender identity.PublicKey, receiver int, membe
 }
 
 func TestNewcomerPullsEveryTombstone(t *testing.T) {
-	const formerCount = 3 * tombstonePageSize
+	const formerCount = 3 * membertable.TombstonePageSize
 	n := startTestNetwork(t, 8)
 	var tombstones []*identity.Member
 	var oldRecords []identity.Member
@@ -53,12 +54,12 @@ func TestNewcomerPullsEveryTombstone(t *testing.T) {
 	n.admitMember(placement.Position{7})
 	n.startMember(8)
 	n.scheduler.RunFor(3 * time.Second)
-	if holders := slices.Collect(n.services[8].GetStanding().Ledger.WalkFormerHolders()); len(holders) > 0 {
+	if holders := slices.Collect(n.services[8].GetLocalState().Ledger.WalkFormerHolders()); len(holders) > 0 {
 		t.Errorf("the newcomer has %d former holders, expected none from before its time", len(holders))
 	}
 	n.links.Partition(n.keys[8:], n.keys[:8])
 	n.pushRecords(n.keys[0], 8, oldRecords...)
-	if actual := n.services[8].refreshView().ActiveCount; actual != 8 || n.services[8].getTombstoneDigest() != n.services[0].getTombstoneDigest() {
+	if actual := n.services[8].views.refreshView().ActiveCount; actual != 8 || n.services[8].getTombstoneDigest() != n.services[0].getTombstoneDigest() {
 		t.Errorf("the newcomer has %d active members after a replay, expected 8 and the founders' tombstones", actual)
 	}
 }
@@ -90,20 +91,20 @@ func TestOldEvictionNeedsThePanel(t *testing.T) {
 func TestPulledEvictionNeedsAnotherComparison(t *testing.T) {
 	n := startTestNetwork(t, 8)
 	service, former := n.services[0], n.newFormerMember(0)
-	before := service.GetStanding()
+	before := service.GetLocalState()
 	completeRange(service, before)
 	for _, other := range n.services[1:] {
 		other.storeMembers([]*identity.Member{&former.evicted}, originHistory)
 	}
 	n.scheduler.RunFor(5 * time.Second)
 	completeRange(service, before)
-	ledger := service.GetStanding().Ledger
+	ledger := service.GetLocalState().Ledger
 	holders := slices.Collect(ledger.WalkFormerHolders())
 	if service.FindMember(former.evicted.Position()) == nil || len(holders)+len(ledger.ListResolvedKeys()) > 0 {
 		t.Fatalf("the former holders are %v and the resolved keys %v, expected the tombstone and neither", holders, ledger.ListResolvedKeys())
 	}
-	completeRange(service, service.GetStanding())
-	if actual := service.GetStanding().Ledger.ListResolvedKeys(); !slices.Equal(actual, before.Responsibility) {
+	completeRange(service, service.GetLocalState())
+	if actual := service.GetLocalState().Ledger.ListResolvedKeys(); !slices.Equal(actual, before.Responsibility) {
 		t.Errorf("after a later comparison the resolved keys are %v, expected %v", actual, before.Responsibility)
 	}
 }
@@ -132,15 +133,15 @@ func TestNonMemberAddsOnlyItsOwnRecord(t *testing.T) {
 func TestEvictedNewcomerIsNotCoverableBeforeAComparison(t *testing.T) {
 	n := startTestNetwork(t, 8)
 	service, former := n.services[0], n.newFormerMember(0)
-	completeRange(service, service.GetStanding())
+	completeRange(service, service.GetLocalState())
 	service.storeMembers([]*identity.Member{&former.evicted}, originPushed)
-	standing, evicted := service.refreshView(), []voting.Tenure{getTenure(&former.evicted)}
-	keys := standing.withHolder(&former.evicted).FindResponsibility(former.evicted.Position()).Intersect(standing.Responsibility)[0]
-	if coverable := service.GetStanding().Ledger.SelectCoverable(keys, evicted); len(coverable) > 0 {
+	localState, evicted := service.views.refreshView(), []voting.Tenure{membertable.GetTenure(&former.evicted)}
+	keys := localState.WithHolder(&former.evicted).FindResponsibility(former.evicted.Position()).Intersect(localState.Responsibility)[0]
+	if coverable := service.GetLocalState().Ledger.SelectCoverable(keys, evicted); len(coverable) > 0 {
 		t.Errorf("%v is coverable at once", coverable)
 	}
-	completeRange(service, service.GetStanding())
-	if len(service.GetStanding().Ledger.SelectCoverable(keys, evicted)) == 0 {
+	completeRange(service, service.GetLocalState())
+	if len(service.GetLocalState().Ledger.SelectCoverable(keys, evicted)) == 0 {
 		t.Errorf("%v is not coverable after a comparison", evicted)
 	}
 }

@@ -12,7 +12,7 @@ import (
 func TestCellIsUnconfirmedUntilTheFifthReply(t *testing.T) {
 	cell := placement.Cell{Range: record.FullRange, Group: placement.SpreadPositions(quorum.GroupSize)}
 	round := confirmationRound{oldCells: []placement.Cell{cell}, replies: map[placement.Position]*wire.Gossip{}}
-	round.standing = &Standing{View: &View{}}
+	round.localState = &LocalState{View: &View{}}
 	for _, position := range cell.Group {
 		round.replies[position] = &wire.Gossip{}
 		if actual, expected := len(round.listUnawareKeys()) > 0, len(round.replies) < quorum.Write; actual != expected {

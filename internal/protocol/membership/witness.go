@@ -9,72 +9,73 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 )
 
 // recordGrantee stores the sender of heartbeat, if this node is on its panel. The caller holds mutex.
-func (s *Service) recordGrantee(heartbeat *wire.Heartbeat) {
-	grantor, grantee := &s.leases.grantor, lease.Grantee{Position: heartbeat.Sender.Position(), PanelSize: heartbeat.PanelSize}
-	if grantor.FindGrantee(grantee.Position) == nil && !s.GetStanding().isOnPanel(grantee.Position) {
+func (g *leaseGrantor) recordGrantee(heartbeat *wire.Heartbeat) {
+	grantor, grantee := &g.grantor, lease.Grantee{Position: heartbeat.Sender.Position(), PanelSize: heartbeat.PanelSize}
+	if grantor.FindGrantee(grantee.Position) == nil && !g.publisher.GetLocalState().IsOnPanel(grantee.Position) {
 		return
 	}
-	isReset := heartbeat.FullDigest == s.table.computeFullDigest() && s.leases.missedRemovals.resetCounts(grantee.Position)
-	if isAcknowledged := s.leases.revocations.noteHeartbeat(grantee.Position, heartbeat.RevocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged || isReset {
-		s.state.noteChange()
+	isReset := heartbeat.FullDigest == g.directory.table.ComputeFullDigest() && g.missedRemovals.resetCounts(grantee.Position)
+	if isAcknowledged := g.revocations.noteHeartbeat(grantee.Position, heartbeat.RevocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged || isReset {
+		g.state.noteChange()
 	}
 }
 
 // dropFormerGrantees forgets the members that have departed, and those whose panel this node has left. The caller holds mutex.
-func (s *Service) dropFormerGrantees() {
-	view, grantor := s.GetStanding().View, &s.leases.grantor
+func (g *leaseGrantor) dropFormerGrantees() {
+	view, grantor := g.publisher.GetLocalState().View, &g.grantor
 	grantor.Grantees = slices.DeleteFunc(grantor.Grantees, func(known lease.Grantee) bool {
-		stored := s.table.entries[known.Position]
-		return stored == nil || !stored.member.IsPresent() || !view.isOnPanel(known.Position)
+		stored := g.directory.table.FindEntry(known.Position)
+		return stored == nil || !stored.Member.IsPresent() || !view.IsOnPanel(known.Position)
 	})
-	s.sealer.updatePanelsLocked()
-	maps.DeleteFunc(s.leases.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
-	maps.DeleteFunc(s.leases.missedRemovals, func(position placement.Position, _ lease.MissedRemovals) bool {
+	g.sealer.updatePanelsLocked()
+	maps.DeleteFunc(g.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
+	maps.DeleteFunc(g.missedRemovals, func(position placement.Position, _ lease.MissedRemovals) bool {
 		return grantor.FindGrantee(position) == nil
 	})
 }
 
 // buildVote returns this node's unsigned vote against subject, on whose panel it is. It is no witness if it has replaced an evicted
 // or revoked member there and has had no heartbeat: subject may still get grants from that member. The caller holds mutex.
-func (s *Service) buildVote(subject *identity.Member) wire.EvictReply {
+func (g *leaseGrantor) buildVote(subject *identity.Member) wire.EvictReply {
 	if subject.State != identity.StateActive && len(subject.Reach) == 0 { // It is in no group.
 		return wire.EvictReply{IsWitness: true}
 	}
-	vote := wire.EvictReply{IsWitness: true, RevokedCount: uint8(s.countRevokedGrantors(subject.Position()))}
-	vote.UnacknowledgedCount = uint8(min(len(s.leases.revocations.listUnacknowledged(subject.Position())), quorum.PanelSize))
-	if missed, found := s.leases.missedRemovals[subject.Position()]; found {
+	vote := wire.EvictReply{IsWitness: true, RevokedCount: uint8(g.countRevokedGrantors(subject.Position()))}
+	vote.UnacknowledgedCount = uint8(min(len(g.revocations.listUnacknowledged(subject.Position())), quorum.PanelSize))
+	if missed, found := g.missedRemovals[subject.Position()]; found {
 		vote.UnacknowledgedCount = min(vote.UnacknowledgedCount, missed.RevokedCount)
 		if missed.RevokedCount == 0 {
-			vote.MissedOrdinal = uint16(s.countEvictedGrantors(subject.Position(), int(missed.EvictedCount))) + 1
+			vote.MissedOrdinal = uint16(g.countEvictedGrantors(subject.Position(), int(missed.EvictedCount))) + 1
 		}
 	}
-	if grantee := s.leases.grantor.FindGrantee(subject.Position()); grantee != nil {
+	if grantee := g.grantor.FindGrantee(subject.Position()); grantee != nil {
 		vote.KnownPanelSize = grantee.PanelSize
 		return vote
 	}
 	wasActive := func(member *identity.Member) bool { // State disregards an eviction.
-		return member.State == identity.StateActive || member.Position() == s.position
+		return member.State == identity.StateActive || member.Position() == g.position
 	}
-	vote.IsWitness = s.hasEveryEviction() && slices.Contains(s.selectPanelWith(subject.Position(), s.leases.revocations.positions, wasActive), s.position)
-	vote.IsNewcomer = s.getSelf().GetRelativeIncarnation() > 0 || s.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
+	vote.IsWitness = g.hasEveryEviction() && slices.Contains(g.selectPanelWith(subject.Position(), g.revocations.positions, wasActive), g.position)
+	vote.IsNewcomer = g.directory.getSelf().GetRelativeIncarnation() > 0 || g.directory.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
 	return vote
 }
 
 // maxKnownEvictionCount is below the value at which lease.MissedRemovals.EvictedCount saturates.
 const maxKnownEvictionCount = math.MaxUint8 - 1
 
-func (l *leaseState) noteEviction(position placement.Position) {
-	l.latestEvictions = append(l.latestEvictions[max(len(l.latestEvictions)+1-maxKnownEvictionCount, 0):], position)
+func (g *grantorState) noteEviction(position placement.Position) {
+	g.latestEvictions = append(g.latestEvictions[max(len(g.latestEvictions)+1-maxKnownEvictionCount, 0):], position)
 }
 
 // countEvictedGrantors bounds those of the last missedCount evicted members that would be on the panel of subject. Each has been replaced
 // by one member there. The caller holds mutex.
-func (s *Service) countEvictedGrantors(subject placement.Position, missedCount int) (count int) {
-	latest := s.leases.latestEvictions
+func (g *leaseGrantor) countEvictedGrantors(subject placement.Position, missedCount int) (count int) {
+	latest := g.latestEvictions
 	if missedCount == 0 || missedCount > len(latest) {
 		return missedCount
 	}
@@ -82,7 +83,7 @@ func (s *Service) countEvictedGrantors(subject placement.Position, missedCount i
 	isOtherActive := func(member *identity.Member) bool {
 		return member.GetState() == identity.StateActive && !slices.Contains(missed, member.Position())
 	}
-	for _, position := range s.selectPanelWith(subject, missed, isOtherActive) {
+	for _, position := range g.selectPanelWith(subject, missed, isOtherActive) {
 		if slices.Contains(missed, position) {
 			count++
 		}
@@ -92,28 +93,28 @@ func (s *Service) countEvictedGrantors(subject placement.Position, missedCount i
 
 // notePanelHistory records whether reply, from the member of the node's panel at position, has the node's tombstones and statements.
 // The caller holds mutex.
-func (s *Service) notePanelHistory(position placement.Position, reply *wire.HeartbeatReply) {
-	matching := &s.leases.matchingHistories
+func (g *leaseGrantor) notePanelHistory(position placement.Position, reply *wire.HeartbeatReply) {
+	matching := &g.matchingHistories
 	if len(*matching) < quorum.PanelSize && !slices.Contains(*matching, position) &&
-		reply.TombstoneDigest == s.table.tombstones.digest && reply.StatementDigest == s.features.GetSet().GetDigest() {
+		reply.TombstoneDigest == g.directory.table.GetTombstoneDigest() && reply.StatementDigest == g.features.GetSet().GetDigest() {
 		*matching = append(*matching, position)
 	}
 }
 
 // hasEveryEviction is false if the node may have replaced a member that its table lacks, because that is retired. A new or emptied node
 // has a lease before it has the tombstones and the snapshot, so most of its panel must have shown that it lacks neither. The caller holds mutex.
-func (s *Service) hasEveryEviction() bool {
-	panelSize := len(s.GetStanding().findPanel(s.position, 1))
-	return !s.table.retirement.mark.Marker.IsMarker() && len(s.leases.matchingHistories) >= quorum.Majority(panelSize)
+func (g *leaseGrantor) hasEveryEviction() bool {
+	panelSize := len(g.publisher.GetLocalState().ListPanel(g.position))
+	return !g.directory.table.Retirement.Mark.Marker.IsMarker() && len(g.matchingHistories) >= quorum.Majority(panelSize)
 }
 
 // selectPanelWith returns the panel of subject among revoked and the members of the table for which isCandidate is true. The caller holds mutex.
-func (s *Service) selectPanelWith(subject placement.Position, revoked []placement.Position, isCandidate func(*identity.Member) bool) []placement.Position {
+func (g *leaseGrantor) selectPanelWith(subject placement.Position, revoked []placement.Position, isCandidate func(*identity.Member) bool) []placement.Position {
 	positions := slices.Clone(revoked)
-	for _, member := range s.table.members {
+	for _, member := range g.directory.table.Members {
 		if member.State != identity.StateRevoked && isCandidate(member) {
 			positions = append(positions, member.Position())
 		}
 	}
-	return selectPanel(placement.NewRingOf(positions), subject, 1, nil)
+	return memberview.SelectPanel(placement.NewRingOf(positions), subject)
 }

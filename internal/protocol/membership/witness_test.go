@@ -7,7 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -15,7 +15,7 @@ import (
 func (n *testNetwork) addOldEvictions(count int) {
 	for _, service := range n.services {
 		for index := range count {
-			evicted := newUnsignedMember(index, 1)
+			evicted := fakemember.NewUnsigned(index, 1)
 			evicted.Evictions = make([]identity.EvictionVote, 1)
 			service.storeMember(evicted)
 		}
@@ -56,7 +56,7 @@ func (n *testNetwork) isWitnessAfterALoss(signer, subject int, afterStart func()
 	n.scheduler.RunFor(5 * time.Second)
 	n.expectLeases("after the loss of the disk", signer, signer+1, true)
 	service := n.services[signer]
-	return service.buildVote(service.FindMember(n.certificates[subject].Position)).IsWitness
+	return service.grants.buildVote(service.FindMember(n.certificates[subject].Position)).IsWitness
 }
 
 func TestSignerWithoutTheSnapshotIsNoWitness(t *testing.T) {
@@ -89,41 +89,25 @@ func TestOnlyASignerWithoutAMissedRevocationCountsEvictions(t *testing.T) {
 	n.processes[0].Crash()
 	service := n.services[1]
 	subject := service.FindMember(n.certificates[0].Position)
-	if vote := service.buildVote(subject); vote.MissedOrdinal != 1 || vote.UnacknowledgedCount != 0 {
+	if vote := service.grants.buildVote(subject); vote.MissedOrdinal != 1 || vote.UnacknowledgedCount != 0 {
 		t.Errorf("before a revocation the vote is %+v, expected MissedOrdinal 1 and UnacknowledgedCount 0", vote)
 	}
 	service.storeMember(new(identity.NewRevocation(n.authority, n.certificates[2], identity.RevocationLost)))
-	if vote := service.buildVote(subject); vote.MissedOrdinal != 0 || vote.UnacknowledgedCount != 1 {
+	if vote := service.grants.buildVote(subject); vote.MissedOrdinal != 0 || vote.UnacknowledgedCount != 1 {
 		t.Errorf("after it the vote is %+v, expected MissedOrdinal 0 and UnacknowledgedCount 1", vote)
-	}
-}
-
-func TestThirdSilentMemberNeedsWitnesses(t *testing.T) {
-	n := startTestNetwork(t, 12)
-	service, tally := n.services[11], lease.EvictionTally{PanelSize: 11, VoteCount: 9}
-	for index, expected := range []bool{true, true, false} {
-		n.processes[index].Crash()
-		view, actual, withRevocation := service.GetStanding().View, !expected, true
-		n.processes[11].Go(func() {
-			actual = service.needsNoWitnesses(view, view.GetMember(n.certificates[0].Position), tally, 0)
-			withRevocation = index > 0 && service.needsNoWitnesses(view, view.GetMember(n.certificates[0].Position), tally, 1)
-		})
-		if n.scheduler.RunFor(3 * time.Second); actual != expected || withRevocation {
-			t.Errorf("with %d silent members, needsNoWitnesses = %t, and %t with a revocation, expected %t and false", index+1, actual, withRevocation, expected)
-		}
 	}
 }
 
 func TestMemberWithAnotherViewIsUnaware(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	service := n.services[11]
-	current := service.GetStanding().View
+	current := service.GetLocalState().View
 	other := &View{Self: current.Self, ActiveCount: current.ActiveCount - 1}
-	other.members = slices.DeleteFunc(slices.Clone(current.members), func(member *identity.Member) bool { return member.Position() == n.certificates[1].Position })
+	other.Members = slices.DeleteFunc(slices.Clone(current.Members), func(member *identity.Member) bool { return member.Position() == n.certificates[1].Position })
 	for expectedCount, view := range map[int]*View{0: current, 9: other} {
 		actualCount := -1
 		n.processes[11].Go(func() {
-			actualCount = len(service.listOtherUnaware(view, current.GetMember(n.certificates[0].Position)))
+			actualCount = len(service.collector.listOtherUnaware(view, current.GetMember(n.certificates[0].Position)))
 		})
 		if n.scheduler.RunFor(3 * time.Second); actualCount != expectedCount {
 			t.Errorf("with %d active members in the view, %d are unaware, expected %d", view.ActiveCount, actualCount, expectedCount)
@@ -135,22 +119,22 @@ func TestOnlyMissedEvictionsOnThePanelCount(t *testing.T) {
 	n := startTestNetwork(t, 40)
 	n.scheduler.RunFor(10 * time.Second)
 	n.processes[0].Crash()
-	view := n.services[0].GetStanding().View
-	panel := view.findPanel(view.Self.Position(), 1)
+	view := n.services[0].GetLocalState().View
+	panel := view.ListPanel(view.Self.Position())
 	service := n.services[slices.Index(n.keys, panel[0].Certificate.PublicKey)]
-	others := slices.DeleteFunc(view.listOtherActive(), func(member *identity.Member) bool { return slices.Contains(panel, member) })
+	others := slices.DeleteFunc(view.ListOtherActive(), func(member *identity.Member) bool { return slices.Contains(panel, member) })
 	evict := func(members []*identity.Member, expectedCount uint16) {
 		for _, member := range members {
 			evicted := *member
 			evicted.Evictions = make([]identity.EvictionVote, 1)
 			service.storeMember(&evicted)
 		}
-		if actual := service.buildVote(view.Self).MissedOrdinal; actual != expectedCount+1 {
+		if actual := service.grants.buildVote(view.Self).MissedOrdinal; actual != expectedCount+1 {
 			t.Errorf("after %d further evictions MissedOrdinal = %d, expected %d", len(members), actual, expectedCount+1)
 		}
 	}
 	evict(others[:10], 0)
 	evict(panel[1:4], 3)
-	service.leases.latestEvictions = nil // A restart keeps only the count.
+	service.grants.latestEvictions = nil // A restart keeps only the count.
 	evict(panel[4:5], 14)
 }

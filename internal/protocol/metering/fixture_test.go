@@ -16,7 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
@@ -140,7 +140,7 @@ func (f *fleet) findMember(position placement.Position) *identity.Member {
 
 func (f *fleet) ListPanel(subject placement.Position) []*identity.Member {
 	if f.panels[subject] == nil {
-		for _, position := range membership.SelectPanel(f.ring, subject) {
+		for _, position := range memberview.SelectPanel(f.ring, subject) {
 			f.panels[subject] = append(f.panels[subject], f.findMember(position))
 		}
 	}

@@ -24,9 +24,9 @@ var reasonTooFewProofs = fmt.Sprintf("fewer than %d members proved possession", 
 
 // audit is one attempt to prune a batch.
 type audit struct {
-	survey  *survey
-	entries []record.Entry
-	guarded *guardEntry // has the keys of entries
+	survey       *survey
+	entries      []record.Entry
+	registration *auditRegistration // has the keys of entries
 	// needsInventory makes the audit ask which records the members have before anyone reads one.
 	needsInventory bool
 	// goodCopies has the bytes of the damaged ones of entries.
@@ -82,7 +82,7 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 	}
 	current.entries = selectItems(listed.entries, isChallenged)
 	if len(current.entries) > 0 {
-		s.Guard.narrow(current.guarded, isChallenged)
+		s.AuditRegistry.narrow(current.registration, isChallenged)
 		result = s.proveAndDelete(current)
 	}
 	if len(current.entries) == len(listed.entries) {
@@ -103,7 +103,7 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 
 // proveAndDelete challenges the group, and deletes the records that have a quorum of proofs.
 func (s *Service) proveAndDelete(current *audit) auditResult {
-	keys, byteCount := current.guarded.keys, record.SumSizes(current.entries)
+	keys, byteCount := current.registration.keys, record.SumSizes(current.entries)
 	reservation, err := s.reserveLog(len(keys))
 	if err != nil {
 		return auditResult{reason: fmt.Sprintf("cannot write the prune log: %v", err), isGroupFailed: true}

@@ -14,13 +14,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
-// minEvaluationInterval spaces the evaluations of one request. A catch-up changes the standing hundreds of times.
+// minEvaluationInterval spaces the evaluations of one request. A catch-up changes the local state hundreds of times.
 const minEvaluationInterval = 10 * time.Millisecond
 
 // awaitingPruner is an unanswered request of wire.MethodAwaitProver.
 type awaitingPruner struct {
 	position placement.Position
-	// signal is notified of each new standing, and when the request is superseded.
+	// signal is notified of each new local state, and when the request is superseded.
 	signal sched.Signal
 }
 
@@ -28,7 +28,7 @@ type awaitingPruner struct {
 type prunerList struct {
 	mutex   sync.Mutex // protects the fields below
 	pruners []*awaitingPruner
-	// isNotified reports that a task passes each new standing on.
+	// isNotified reports that a task passes each new local state on.
 	isNotified bool
 }
 
@@ -95,7 +95,7 @@ func (s *Service) HandleAwaitProver(sender *identity.Member, request *wire.Await
 func (s *Service) findReadyCells(cells []wire.AwaitedCell) proof.Bitmap {
 	ready, freeBytes := proof.NewBitmap(len(cells)), s.Account.GetAvailableBytes(quota.PriorityRepair)
 	for index, cell := range cells {
-		if _, status := s.checkStanding(cell.Range, cell.Group); status != wire.StatusOK {
+		if _, status := s.checkLocalState(cell.Range, cell.Group); status != wire.StatusOK {
 			s.NoteRefusedChallenge(cell.Range)
 		} else if max(freeBytes, 0) >= int64(cell.MinFreeBytes) {
 			ready.Set(index)

@@ -62,7 +62,7 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 	c := &copyCheck{service: s, startedAt: s.Runtime.Now(), keys: slices.Compact(slices.SortedFunc(slices.Values(keys), record.Key.Compare))}
 	s.Runtime.FillRandom(c.nonce[:])
 	c.readRecords(readRecord)
-	c.refreshHolders(s.Membership.GetStanding().View)
+	c.refreshHolders(s.Membership.GetLocalState().View)
 	c.challengeUntilAgreed()
 	c.waitForStalledHolders()
 	c.challengeUntilAgreed()
@@ -145,7 +145,7 @@ func (c *copyCheck) refreshHolders(view *membership.View) {
 // challengeUntilAgreed repeats challengeGroups while the members disagree about a group.
 func (c *copyCheck) challengeUntilAgreed() {
 	s, delays := c.service, sched.Backoff{First: firstCheckRetryDelay, Max: checkRoundTimeout}
-	for passCount := 1; c.challengeGroups(s.Membership.GetStanding().View) && passCount < maxCheckPassCount && c.mayStartRound(); passCount++ {
+	for passCount := 1; c.challengeGroups(s.Membership.GetLocalState().View) && passCount < maxCheckPassCount && c.mayStartRound(); passCount++ {
 		sched.Sleep(s.Runtime, delays.NextDelay())
 	}
 }
@@ -185,7 +185,7 @@ func (c *copyCheck) challengeGroups(view *membership.View) bool {
 		tasks.Go(func() { c.challengeHolder(view.Self.Position(), copiesByHolder[position]) })
 	}
 	tasks.Wait()
-	latest := c.service.Membership.GetStanding()
+	latest := c.service.Membership.GetLocalState()
 	for _, current := range challenged {
 		_, isGroupCurrent := latest.MatchGroup(record.Span(current.result.Key), current.groupID)
 		current.updateResult(isGroupCurrent)

@@ -98,7 +98,7 @@ func TestCheckAcceptsOnlyAHoldersOwnProof(t *testing.T) {
 		if wire.Method(request.Kind) != wire.MethodProveCopies {
 			return transport.Message{}, false
 		}
-		return liar.Client.Call(honest.Membership.GetStanding().Self, transport.ClassAudit, request, time.Second).Message, true
+		return liar.Client.Call(honest.Membership.GetLocalState().Self, transport.ClassAudit, request, time.Second).Message, true
 	}
 	n.expectCheckCounts("with a relayed proof", quorum.GroupSize-1, 0)
 }

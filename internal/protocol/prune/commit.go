@@ -70,9 +70,9 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 	var deleted proof.Bitmap
 	var changes []prunelog.GroupChange
 	var removal *store.Removal
-	s.Guard.runLocked(current.guarded, func(canceled proof.Bitmap) {
-		standing := s.Membership.GetStanding()
-		state.ring, state.retained = standing.Ring, standing.Retained
+	s.AuditRegistry.runLocked(current.registration, func(canceled proof.Bitmap) {
+		localState := s.Membership.GetLocalState()
+		state.ring, state.retained = localState.Ring, localState.Retained
 		state.isDiskFailed = s.Store.GetFailure() != nil
 		state.canceled, state.age = canceled, s.Runtime.Now().Sub(challengedAt)
 		deleted, changes = state.selectDeletions()

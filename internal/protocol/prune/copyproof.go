@@ -40,29 +40,32 @@ func (s *Service) HandleProveCopies(sender *identity.Member, request *wire.Prove
 	statuses := make([]wire.Status, keyCount)
 	var acceptedKeys []record.Key
 	for index, key := range request.Keys {
-		if _, statuses[index] = s.checkStanding(record.Span(key), request.Groups[index]); statuses[index] == wire.StatusOK {
+		if _, statuses[index] = s.checkLocalState(record.Span(key), request.Groups[index]); statuses[index] == wire.StatusOK {
 			acceptedKeys = append(acceptedKeys, key)
 		} else {
 			s.NoteRefusedChallenge(record.Span(key))
 		}
 	}
 	result, unreadStatus := s.readCopies(sender, newDigestSet(request.Nonce, acceptedKeys), request.VerifyHashes)
-	standing, now, digests := s.Membership.GetStanding(), s.Runtime.Now(), make([]proof.Digest, keyCount)
+	localState, now, digests := s.Membership.GetLocalState(), s.Runtime.Now(), make([]proof.Digest, keyCount)
 	reply := wire.ProveCopiesReply{MayGiveReceipt: proof.NewBitmap(keyCount)}
 	for index, key := range request.Keys {
 		status, keys := statuses[index], record.Span(key)
+		_, isSameGroup := localState.MatchGroup(keys, request.Groups[index])
 		if acceptedIndex, isAccepted := slices.BinarySearchFunc(acceptedKeys, key, record.Key.Compare); isAccepted {
-			if status = s.checkVote(standing, keys); status == wire.StatusOK && !result.held.Get(acceptedIndex) {
+			if !isSameGroup { // It has changed during the read. A proof without a receipt would show the record as not saved.
+				status = wire.StatusViewMismatch
+			} else if status = s.checkVote(localState, keys); status == wire.StatusOK && !result.held.Get(acceptedIndex) {
 				status = unreadStatus
 			}
 			digests[index] = result.digests[acceptedIndex]
 		}
-		if _, isSameGroup := standing.MatchGroup(keys, request.Groups[index]); isSameGroup && standing.MayGiveReceipt(now, keys) {
+		if isSameGroup && localState.MayGiveReceipt(now, keys) {
 			reply.MayGiveReceipt.Set(index)
 		}
 		reply.Statuses = append(reply.Statuses, byte(status))
 	}
-	reply.Hash = computeCopyProof(sender.Position(), standing.Self.Position(), reply.Statuses, digests)
+	reply.Hash = computeCopyProof(sender.Position(), localState.Self.Position(), reply.Statuses, digests)
 	return wire.Encode(wire.StatusOK, &reply)
 }
 

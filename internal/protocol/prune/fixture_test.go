@@ -21,6 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
@@ -188,13 +189,13 @@ func startNetworkWithRoundTrip(t *testing.T, seed uint64, nodeCount, ringCount i
 }
 
 func (n *testNode) finishCatchUp() {
-	finished := voting.Comparison{Keys: record.FullRange, Epoch: n.Membership.GetStanding().Ledger.GetEpoch(), Outcome: voting.OutcomeComplete}
+	finished := voting.Comparison{Keys: record.FullRange, Epoch: n.Membership.GetLocalState().Ledger.GetEpoch(), Outcome: voting.OutcomeComplete}
 	n.Membership.ApplyComparison(finished, nil)
 }
 
 func (n *testNode) start(runtime sched.Runtime, link transport.Transport, network *identity.Network, key identity.PrivateKey, certificate identity.Certificate) {
 	fs, client, logger := memfs.New(1), rpc.NewClient(runtime, link, key.Public()), slog.New(slog.DiscardHandler)
-	if err := membership.CreateFirstStartFile(fs, nil, key); err != nil {
+	if err := statefile.CreateFirstStartFile(fs, nil, key); err != nil {
 		panic(err)
 	}
 	account := requireValue(quota.Open(fs, 1<<26))
@@ -207,7 +208,7 @@ func (n *testNode) start(runtime sched.Runtime, link transport.Transport, networ
 	n.Service = New(Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: network, Key: key, Client: client, Membership: members, Store: n.disk, Account: account,
 		Log:      requireValue(prunelog.Open(runtime, fs, account, network.Authority, key, certificate)),
-		Governor: qos.NewGovernor(runtime, qos.Options{}, func() float64 { return 0 }), Guard: &Guard{}, sizeMultiplier: modeledRecordSize / 8,
+		Governor: qos.NewGovernor(runtime, qos.Options{}, func() float64 { return 0 }), AuditRegistry: &AuditRegistry{}, sizeMultiplier: modeledRecordSize / 8,
 		NoteRefusedChallenge: func(record.Range) { n.refusalCount++ },
 	})
 	client.Serve(n.handleRequest)
@@ -216,7 +217,7 @@ func (n *testNode) start(runtime sched.Runtime, link transport.Transport, networ
 
 // listHolders returns the group of key and the next nearest node.
 func (n *testNetwork) listHolders(key record.Key) (holders []*testNode) {
-	for position := range n.nodes[0].Membership.GetStanding().Ring.WalkNearest(key) {
+	for position := range n.nodes[0].Membership.GetLocalState().Ring.WalkNearest(key) {
 		holders = append(holders, n.nodes[slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.position == position })])
 		if len(holders) > quorum.GroupSize {
 			break

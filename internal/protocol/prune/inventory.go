@@ -33,7 +33,7 @@ type inventory struct {
 }
 
 func (s *Service) takeInventory(current *audit) *inventory {
-	keys := current.guarded.keys
+	keys := current.registration.keys
 	s.runSurvey(current.survey, wire.QueryProver{Range: record.Span(keys...), Bytes: uint32(record.SumSizes(current.entries)), Keys: keys})
 	listed := &inventory{survey: current.survey, entries: current.entries, holderCounts: make([]int, len(keys))}
 	available := listed.listAvailable()

@@ -74,11 +74,11 @@ func TestProverDropsAnExpiredChallenge(t *testing.T) {
 	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
 	n.addCellSurplus(recordCount)
 	prover, pruner := n.nodes[0], n.nodes[quorum.GroupSize]
-	standing := pruner.Membership.GetStanding()
+	localState := pruner.Membership.GetLocalState()
 	keys, _ := record.TakeBatch(pruner.Store.AppendEntries(nil, record.FullRange, recordCount), maxChallengeBytes)
-	challenges := []wire.Challenge{{Group: standing.Ring.FindGroup(keys[0]).ComputeID(), Keys: keys, Timeout: timeout}}
+	challenges := []wire.Challenge{{Group: localState.Ring.FindGroup(keys[0]).ComputeID(), Keys: keys, Timeout: timeout}}
 	var status wire.Status
-	prover.process.Go(func() { status = wire.Status(prover.HandleChallenges(standing.Self, challenges)[0].Kind) })
+	prover.process.Go(func() { status = wire.Status(prover.HandleChallenges(localState.Self, challenges)[0].Kind) })
 	n.scheduler.RunFor(time.Minute)
 	if status != wire.StatusBusy || n.countReads() > recordCount/4 {
 		t.Errorf("status = %v after %d reads, expected %v after at most %d", status, n.countReads(), wire.StatusBusy, recordCount/4)

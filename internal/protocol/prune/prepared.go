@@ -126,7 +126,7 @@ func (s *Service) PrepareDigests(entries []record.Entry, data []byte) {
 // findOutgoingBatch divides the future cell of key into equal parts that fit an audit, and returns that of key.
 // It returns false if this node stays in the group of key.
 func (s *Service) findOutgoingBatch(key record.Key) (keys record.Range, isOutgoing bool) {
-	view := s.Membership.GetStanding().View
+	view := s.Membership.GetLocalState().View
 	ring := view.GetFutureRing()
 	if ring.FindGroup(key).Contains(view.Self.Position()) {
 		return record.Range{}, false

@@ -72,7 +72,7 @@ func (s *Service) acceptChallenge(sender *identity.Member, challenge *acceptedCh
 		return wire.StatusMalformed
 	}
 	keys := record.Span(challenge.Keys...)
-	if challenge.group, status = s.checkStanding(keys, challenge.Group); status != wire.StatusOK {
+	if challenge.group, status = s.checkLocalState(keys, challenge.Group); status != wire.StatusOK {
 		if !challenge.IsUnsurveyed {
 			s.NoteRefusedChallenge(keys)
 		}
@@ -105,35 +105,35 @@ func (s *Service) signProof(sender *identity.Member, challenge *acceptedChalleng
 		return wire.StatusBusy.NewReply()
 	}
 	// Another member may have entered or left the group meanwhile. The commit rule decides whether the proof still counts.
-	standing, keys, held := s.Membership.GetStanding(), record.Span(challenge.Keys...), challenge.result.held
-	if status := s.checkVote(standing, keys); status != wire.StatusOK {
+	localState, keys, held := s.Membership.GetLocalState(), record.Span(challenge.Keys...), challenge.result.held
+	if status := s.checkVote(localState, keys); status != wire.StatusOK {
 		return status.NewReply()
 	}
 	content := proof.Challenge{
 		Network: s.Network.Authority, Pruner: sender.Position(), Group: challenge.group, Nonce: challenge.Nonce, Keys: challenge.Keys,
 	}
-	signed := proof.Sign(content, standing.Self.Position(), s.Key, held, challenge.result.digests, checkpoints...)
+	signed := proof.Sign(content, localState.Self.Position(), s.Key, held, challenge.result.digests, checkpoints...)
 	return wire.Encode(wire.StatusOK, &wire.ChallengeReply{Held: held, Signature: signed.Signature, Checkpoints: checkpoints})
 }
 
-// checkStanding returns the group of keys if it is the group id and this node may give proofs in it.
-func (s *Service) checkStanding(keys record.Range, id placement.GroupID) (placement.Group, wire.Status) {
-	standing := s.Membership.GetStanding()
-	group, isSameGroup := standing.MatchGroup(keys, id)
+// checkLocalState returns the group of keys if it is the group id and this node may give proofs in it.
+func (s *Service) checkLocalState(keys record.Range, id placement.GroupID) (placement.Group, wire.Status) {
+	localState := s.Membership.GetLocalState()
+	group, isSameGroup := localState.MatchGroup(keys, id)
 	if !isSameGroup {
 		return nil, wire.StatusViewMismatch
 	}
-	return group, s.checkVote(standing, keys)
+	return group, s.checkVote(localState, keys)
 }
 
 // checkVote returns wire.StatusOK if this node is in the group of each of keys, and may give proofs there.
-func (s *Service) checkVote(standing *membership.Standing, keys record.Range) wire.Status {
+func (s *Service) checkVote(localState *membership.LocalState, keys record.Range) wire.Status {
 	switch {
 	case s.Store.GetFailure() != nil:
 		return wire.StatusDiskFailed
 	case s.Store.CheckDeviceReads() != nil:
 		return wire.StatusCannotProve
-	case !standing.MayVote(s.Runtime.Now(), keys):
+	case !localState.MayVote(s.Runtime.Now(), keys):
 		return wire.StatusNotVoting
 	default:
 		return wire.StatusOK
@@ -195,7 +195,7 @@ func (s *Service) readFromDevice(keys []record.Key, recipients []*digestSet, add
 	if len(keys) == 0 {
 		return true
 	}
-	s.Guard.CancelAudits(keys...)
+	s.AuditRegistry.CancelAudits(keys...)
 	shouldContinue := true
 	s.Store.ReadChunks(keys, s.meterChunks(func(byteCount int) bool {
 		s.provedBytes.Add(int64(byteCount))
@@ -228,7 +228,7 @@ func (s *Service) meterChunks(addProgress func(int) bool, visit func([]int, [][]
 
 // isFetching reports whether the node is about to fetch keys by itself. In a deferred cell it is not, until a push or the deadline starts the copy.
 func (s *Service) isFetching(keys record.Range) bool {
-	ledger := &s.Membership.GetStanding().Ledger
+	ledger := &s.Membership.GetLocalState().Ledger
 	state := ledger.GetState(keys)
 	return !state.IsCompared() && (!state.IsDeferred() || ledger.ListDueKeys(s.Runtime.Now()).Covers(keys))
 }
@@ -242,7 +242,7 @@ func (s *Service) HandleQueryProver(sender *identity.Member, request *wire.Query
 	if request.Cancel {
 		s.queue.cancel(described)
 	}
-	if _, code := s.checkStanding(request.Range, request.Group); code != wire.StatusOK {
+	if _, code := s.checkLocalState(request.Range, request.Group); code != wire.StatusOK {
 		if request.IsBlocked {
 			s.NoteRefusedChallenge(request.Range)
 		}

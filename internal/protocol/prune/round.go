@@ -241,7 +241,7 @@ func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Sta
 }
 
 func (r *round) isGroupCurrent() bool {
-	_, isSameGroup := r.service.Membership.GetStanding().MatchGroup(r.query.Range, r.query.Group)
+	_, isSameGroup := r.service.Membership.GetLocalState().MatchGroup(r.query.Range, r.query.Group)
 	return isSameGroup
 }
 

@@ -35,7 +35,10 @@ const (
 	minSurveyInterval = 5 * time.Millisecond
 	// idleScanInterval finds surplus that arrived without a change of view. That is a write that raced with the last change,
 	// so the interval doubles with each empty scan, up to maxIdleScanInterval or half the departure timeout.
-	idleScanInterval    = time.Second
+	idleScanInterval = time.Second
+	// saturationPause follows each sign of a saturation. The blocked cells made half of the calls of an overload that did not end.
+	// See journal/bugs/starved-disk-ends-leases.md.
+	saturationPause     = 10 * time.Second
 	maxIdleScanInterval = 30 * time.Second
 	// holdScanInterval applies while Options.HoldFile exists.
 	holdScanInterval = 100 * time.Millisecond
@@ -72,6 +75,8 @@ type scheduler struct {
 	lateMembers lateMembers
 	// awaitRequests has the latest request to each member that a cell waits for.
 	awaitRequests map[placement.Position]*awaitRequest
+	// No audit, survey or wait starts before pausedUntil.
+	pausedUntil sched.Instant
 }
 
 func (s *scheduler) run() {
@@ -80,12 +85,17 @@ func (s *scheduler) run() {
 		for apply, ok := s.events.Pop(0); ok; apply, ok = s.events.Pop(0) {
 			apply()
 		}
-		timeout, view, now := holdScanInterval, s.service.Membership.GetStanding().View, s.service.Runtime.Now()
+		timeout, view, now := holdScanInterval, s.service.Membership.GetLocalState().View, s.service.Runtime.Now()
 		if view != s.latestView {
 			s.viewChanges.addChange(now, quietTime-2*s.service.Client.GetBaseRoundTrip(), s.service.Network.ProofLifetime()/64)
 		}
 		s.latestView = view
-		if !s.isHeld() {
+		if s.service.Client.IsSaturated() {
+			s.pausedUntil = now.Add(saturationPause)
+		}
+		if now < s.pausedUntil {
+			timeout = idleScanInterval
+		} else if !s.isHeld() {
 			isBetweenAudits := len(s.cells) > 0 && s.runningCount == 0 && s.service.Client.Retries.GetDelay(now) == 0
 			if view != s.scannedView || isBetweenAudits || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.scannedView, s.scannedAt = view, now
@@ -273,7 +283,7 @@ func (s *scheduler) startSurvey(state *cellState, surveyed *survey, keys record.
 
 // findNextRange returns the first part of the remainder that has records and no running audit. It drops the empty parts before that.
 func (s *scheduler) findNextRange(state *cellState) (keys record.Range, byteCount int64, isFound bool) {
-	for _, keys := range state.remainder.Subtract(s.service.Guard.listRanges(state.cell.Range)) {
+	for _, keys := range state.remainder.Subtract(s.service.AuditRegistry.listRanges(state.cell.Range)) {
 		if count, byteCount := s.service.Store.CountRange(keys); count > 0 {
 			return keys, byteCount, true
 		}
@@ -390,7 +400,7 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 		return
 	}
 	current := &audit{
-		survey: surveyed, entries: entries, guarded: service.Guard.register(keys),
+		survey: surveyed, entries: entries, registration: service.AuditRegistry.register(keys),
 		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
 	}
 	if state.runningCount++; surveyed.isSkipped {
@@ -401,7 +411,7 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 	}
 	s.startTask(func() func() {
 		result := service.runAudit(current)
-		service.Guard.unregister(current.guarded)
+		service.AuditRegistry.unregister(current.registration)
 		return func() { s.finishAudit(state, current, result) }
 	})
 }

@@ -64,19 +64,19 @@ type recordStore interface {
 
 // Config holds a Service's dependencies.
 type Config struct {
-	Runtime    sched.Runtime
-	FS         vfs.FS
-	Logger     *slog.Logger
-	Network    *identity.Network
-	Key        identity.PrivateKey
-	Client     *rpc.Client
-	Membership *membership.Service
-	Store      recordStore
-	Account    *quota.Account
-	Log        *prunelog.Log
-	Governor   *qos.Governor
-	Guard      *Guard
-	Options    Options
+	Runtime       sched.Runtime
+	FS            vfs.FS
+	Logger        *slog.Logger
+	Network       *identity.Network
+	Key           identity.PrivateKey
+	Client        *rpc.Client
+	Membership    *membership.Service
+	Store         recordStore
+	Account       *quota.Account
+	Log           *prunelog.Log
+	Governor      *qos.Governor
+	AuditRegistry *AuditRegistry
+	Options       Options
 	// CapacityBytes is that of Account.
 	CapacityBytes int64
 	// NoteRefusedChallenge is told of the keys in which a blocked pruner needs a proof that this node cannot give. It must not block.
@@ -179,7 +179,7 @@ func (s *Service) AddStatus(status *api.Status) {
 
 // IsAuditing reports whether an audit is running. Its records may have left the index, but not the disk.
 func (s *Service) IsAuditing() bool {
-	s.Guard.mutex.Lock()
-	defer s.Guard.mutex.Unlock()
-	return len(s.Guard.entries) > 0
+	s.AuditRegistry.mutex.Lock()
+	defer s.AuditRegistry.mutex.Unlock()
+	return len(s.AuditRegistry.entries) > 0
 }

@@ -98,8 +98,8 @@ func TestScatteredRecordsOfWaitingChallengesShareARead(t *testing.T) {
 	const challengeCount = 8
 	n := startTestNetwork(t, 1, 8, 1)
 	n.addCellSurplus(challengeCount)
-	prover, pruner, keys := n.nodes[0], n.nodes[7].Membership.GetStanding(), slices.SortedFunc(maps.Keys(n.surplus), record.Key.Compare)
-	disk, ownAudit := &scatteredStore{modeledStore: prover.disk}, prover.Guard.register(keys)
+	prover, pruner, keys := n.nodes[0], n.nodes[7].Membership.GetLocalState(), slices.SortedFunc(maps.Keys(n.surplus), record.Key.Compare)
+	disk, ownAudit := &scatteredStore{modeledStore: prover.disk}, prover.AuditRegistry.register(keys)
 	prover.Store = disk
 	var challenges []wire.Challenge
 	for index, key := range keys {

@@ -15,6 +15,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
@@ -46,7 +48,7 @@ func newStoreService(runtime sched.Runtime, records []record.Record) *comparison
 	if err != nil {
 		panic(err)
 	}
-	s := &comparisonService{Config: &Config{Runtime: runtime, Store: &GatedStore{Store: opened}}}
+	s := &comparisonService{Config: &Config{Runtime: runtime, Store: &replica.GatedStore{Store: opened}}}
 	s.summarizer = newSummarizer(s.Store)
 	s.putSorted(records)
 	return s
@@ -65,10 +67,10 @@ func createNumberedRecords(count int) (records []record.Record) {
 	return records
 }
 
-func newTestBatcher(runtime sched.Runtime, answer func(transport.Message) transport.Message) *summaryBatcher {
-	return &summaryBatcher{getCongestion: func() time.Duration { return 0 }, runtime: runtime, pending: map[*identity.Member][]pendingQuery{}, call: func(member *identity.Member, request transport.Message) rpc.Reply {
+func newTestBatcher(runtime sched.Runtime, answer func(transport.Message) transport.Message) *summary.Batcher {
+	return &summary.Batcher{GetCongestion: func() time.Duration { return 0 }, Runtime: runtime, Call: func(member *identity.Member, request transport.Message) rpc.Reply {
 		return rpc.Reply{Peer: member, Message: answer(request)}
-	}, admitRequest: func(*identity.Member, func() int) func() { return func() {} }}
+	}, AdmitRequest: func(*identity.Member, func() int) func() { return func() {} }}
 }
 
 // keyCollector is a fetchQueue that fetches nothing.
@@ -141,7 +143,7 @@ func TestCellIsScannedAgainOnlyAfterAPutThere(t *testing.T) {
 func TestConcurrentQueriesShareARequestPerMember(t *testing.T) {
 	runSimulatedTask(t, func(runtime sched.Runtime) {
 		const queryCount = 2*wire.MaxQueryCount + 1
-		requestCount, members, results := 0, []*identity.Member{{}, {}}, sched.NewQueue[summaryResult](runtime)
+		requestCount, members, results := 0, []*identity.Member{{}, {}}, sched.NewQueue[summary.Result](runtime)
 		batcher := newTestBatcher(runtime, func(request transport.Message) transport.Message {
 			requestCount++
 			return wire.Handle(request, func(header *wire.Summarize) transport.Message {
@@ -154,12 +156,12 @@ func TestConcurrentQueriesShareARequestPerMember(t *testing.T) {
 			})
 		})
 		for index := range queryCount {
-			batcher.request(members[index%2], wire.SummaryQuery{Range: record.Span(record.Key{byte(index)}), PartCount: 1}, results.Push)
+			batcher.Request(members[index%2], wire.SummaryQuery{Range: record.Span(record.Key{byte(index)}), PartCount: 1}, results.Push)
 		}
 		for range queryCount {
 			result, _ := results.Pop(sched.Forever)
-			if isValid := result.keys.Last[0]%3 == 1; (result.answer != nil) != isValid || isValid && result.answer.Parts[0].Last != result.keys.Last {
-				t.Errorf("query %d has the answer %+v, but isValid = %t", result.keys.Last[0], result.answer, isValid)
+			if isValid := result.Keys.Last[0]%3 == 1; (result.Answer != nil) != isValid || isValid && result.Answer.Parts[0].Last != result.Keys.Last {
+				t.Errorf("query %d has the answer %+v, but isValid = %t", result.Keys.Last[0], result.Answer, isValid)
 			}
 		}
 		if requestCount != 3 {
@@ -193,7 +195,7 @@ func TestHintsStayBoundedAndWithinTheirRings(t *testing.T) {
 	var hinted, missed record.RangeSet
 	for range 100 {
 		keys := record.Span(record.Key{byte(random.IntN(3) << 6), byte(random.Uint32()), byte(random.Uint32())})
-		hinted, missed = addHintedKeys(hinted, []record.Range{keys}, ringCount, maxCount), missed.Add(keys)
+		hinted, missed = replica.AddHintedKeys(hinted, []record.Range{keys}, ringCount, maxCount), missed.Add(keys)
 		if len(hinted) > maxCount || len(missed.Subtract(hinted)) > 0 || hinted.Overlaps(placement.GetRingRange(1, ringCount)) || len(missed) <= maxCount && !slices.Equal(hinted, missed) {
 			t.Fatalf("the hint for %v is %v", missed, hinted)
 		}

@@ -1,9 +1,7 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -12,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -24,21 +23,25 @@ type Checkpointer interface {
 
 // needsCheckpoints reports whether a checkpoint can change the outcome of verdict, or a copy needs one before its take-over.
 func (c *comparison) needsCheckpoints(verdict voting.Verdict) bool {
-	mayInherit := c.isCopy && verdict.Outcome == voting.OutcomeIncomplete && c.standing.HasDepartures()
+	mayInherit := c.isCopy && verdict.Outcome == voting.OutcomeIncomplete && c.localState.HasDepartures()
 	return mayInherit || verdict.Outcome != voting.OutcomeComplete && len(verdict.Evicted) > 0 && len(c.answers) >= quorum.Intersecting
 }
 
 // consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
+// A copy fails while the node has no support: it could inherit no checkpoint, and its take-over may displace the third member with one.
 func (c *comparison) consultCheckpoints() voting.Verdict {
+	if c.isCopy && !c.service.Membership.GetLocalState().HasSupport(c.service.Runtime.Now()) {
+		return voting.Verdict{Outcome: voting.OutcomeFailed}
+	}
 	c.checkpoints = voting.Checkpoints{Own: c.service.Checkpoints.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
 	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
 	verdict := c.evaluate()
-	if !c.needsCheckpoints(verdict) || !c.isCopy && !c.standing.Ledger.GetState(c.cell.Range).IsCompared() {
+	if !c.needsCheckpoints(verdict) || !c.isCopy && !c.localState.Ledger.GetState(c.cell.Range).IsCompared() {
 		return verdict
 	}
 	c.askForCheckpoints(verdict.Evicted)
 	if verdict = c.evaluate(); verdict.Outcome != voting.OutcomeComplete && len(c.claims) > 0 && c.fetcher.hasEveryRecord() {
-		c.service.Checkpoints.InheritCoverage(c.cell.Range, c.standing.Ledger.GetEpoch(), c.buildSurvey().IsCovered)
+		c.service.Checkpoints.InheritCoverage(c.cell.Range, c.localState.Ledger.GetEpoch(), c.buildSurvey().IsCovered)
 	}
 	return verdict
 }
@@ -46,7 +49,7 @@ func (c *comparison) consultCheckpoints() voting.Verdict {
 // askForCheckpoints sets claims to the checkpoints of the sources in the group, and fetches the records that those list.
 // Except in a copy, it leaves out a member that names all of evicted as former holders in the whole cell, and so has resolved none.
 func (c *comparison) askForCheckpoints(evicted []voting.Tenure) {
-	fanout := c.service.Client.NewFanout(transport.ClassRepair, summaryTimeout)
+	fanout := c.service.Client.NewFanout(transport.ClassRepair, summary.Timeout)
 	request := wire.Encode(wire.MethodVerifyCheckpoints, &wire.VerifyCheckpoints{Range: c.cell.Range})
 	for _, result := range c.answers {
 		mayCover := func(tenure voting.Tenure) bool {
@@ -58,7 +61,7 @@ func (c *comparison) askForCheckpoints(evicted []voting.Tenure) {
 		}
 	}
 	c.claims = map[placement.Position]cellreport.CoverageList{}
-	for reply, ok := fanout.ReceiveUnlessStalled(summaryTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(summaryTimeout) {
+	for reply, ok := fanout.ReceiveUnlessStalled(summary.Timeout); ok; reply, ok = fanout.ReceiveUnlessStalled(summary.Timeout) {
 		verified, _ := rpc.Decode[wire.VerifiedCheckpoints](reply)
 		if verified == nil || len(verified.Coverage) == 0 || len(verified.Coverage) > wire.MaxCoverageCount {
 			continue
@@ -84,12 +87,9 @@ func (c *comparison) listCheckpoints() voting.Checkpoints {
 	return checkpoints
 }
 
-// HasUnfetchableKey reports whether a member has listed a record in keys that the node could not fetch.
-func (s *Service) HasUnfetchableKey(keys record.Range) bool { return len(s.unfetchable.list(keys)) > 0 }
-
 // HandleVerifyCheckpoints answers wire.MethodVerifyCheckpoints.
-func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) transport.Message {
-	before, keys := s.Membership.GetStanding(), request.Range
+func (s *SummaryServer) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) transport.Message {
+	before, keys := s.Membership.GetLocalState(), request.Range
 	switch {
 	case !keys.IsValid():
 		return wire.StatusMalformed.NewReply()
@@ -102,38 +102,8 @@ func (s *Service) HandleVerifyCheckpoints(request *wire.VerifyCheckpoints) trans
 	reply := wire.VerifiedCheckpoints{Coverage: coverage[:min(len(coverage), wire.MaxCoverageCount)], Summary: s.summarizer.summarizeCell(keys)}
 	reply.DiskEpoch = s.Membership.GetDiskEpoch()
 	// After a loss or an exit from the group, the summary may lack a key that the check has found.
-	if s.Membership.GetStanding().Ledger.GetEpoch() != before.Ledger.GetEpoch() {
+	if s.Membership.GetLocalState().Ledger.GetEpoch() != before.Ledger.GetEpoch() {
 		return wire.StatusBusy.NewReply()
 	}
 	return wire.Encode(wire.StatusOK, &reply)
-}
-
-// CompareCompleteCells starts a comparison of the complete cells in keys. It never blocks.
-func (s *Service) CompareCompleteCells(keys record.RangeSet) {
-	s.comparisons.requestComparison(keys.Intersect(s.Membership.GetStanding().Ledger.ListKeys(voting.StateComplete)))
-}
-
-// maxAlarmRangeCount bounds the ranges that an alarm names.
-const maxAlarmRangeCount = 32
-
-// describeMissingHolders names the evicted members of keys, and for retired ones every alarmed range.
-func (s *Service) describeMissingHolders(keys record.Range, evicted []voting.Tenure) string {
-	isRetired := func(tenure voting.Tenure) bool { return s.Membership.ResolveTenure(tenure).IsMarker() }
-	named := slices.DeleteFunc(slices.Clone(evicted), isRetired)
-	if len(named) == len(evicted) {
-		return describePossibleLoss(keys, named)
-	}
-	s.mutex.Lock()
-	alarmed := s.alarmKeys[alarmPossibleLoss].Add(keys)
-	s.mutex.Unlock()
-	var arguments []string
-	for _, part := range alarmed[:min(len(alarmed), maxAlarmRangeCount)] {
-		arguments = append(arguments, fmt.Sprintf("%s-%s", part.First, part.Last))
-	}
-	command := fmt.Sprintf("%q", "fenwick network accept-loss "+strings.Join(arguments, " "))
-	if len(named) > 0 {
-		return describePossibleLoss(keys, named) + "; retired members may have copies too, so it must also run " + command
-	}
-	return "possible data loss: some groups have lost their checkpoints, so retired members may have the only copies of records; " +
-		"a read that finds no copy there is unavailable until the authority runs " + command
 }

@@ -11,7 +11,10 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
@@ -20,7 +23,7 @@ import (
 const pollTimeDivisor = 16
 
 // hintTimeout is the time within which a hint follows a write that got no reply.
-const hintTimeout = requestTimeout + 5*maintenanceInterval
+const hintTimeout = coordinator.RequestTimeout + 5*maintenanceInterval
 
 // deferredCell is the polling state of one deferred cell. Its task owns missingBytes and deficit while isPolling.
 type deferredCell struct {
@@ -32,19 +35,26 @@ type deferredCell struct {
 	deficit      voting.Deficit
 }
 
+// deferralService decides which cells wait for a returning member, and polls their holders meanwhile.
+type deferralService struct {
+	*Config
+	summaries   *summary.Batcher
+	comparisons *comparisonService
+}
+
 // runDeferralPolls polls the group of each deferred cell when that group changes, and once per lease.
-func (s *Service) runDeferralPolls() {
+func (s *deferralService) runDeferralPolls() {
 	changed, cells := s.Membership.Subscribe(), map[record.Range]*deferredCell{}
 	silences := newSilenceTracker(s.Network.DepartureTimeout())
 	for {
-		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
-		silences.removeEnded(now, func(position placement.Position) bool { return standing.GetMember(position) != nil })
+		localState, now := s.Membership.GetLocalState(), s.Runtime.Now()
+		silences.removeEnded(now, func(position placement.Position) bool { return localState.GetMember(position) != nil })
 		current, timeout := map[record.Range]*deferredCell{}, sched.Forever
-		waiting := standing.Ledger.ListDeferredKeys().Subtract(standing.Ledger.ListDueKeys(now))
-		if !standing.HasLease(now) {
+		waiting := localState.Ledger.ListDeferredKeys().Subtract(localState.Ledger.ListDueKeys(now))
+		if !localState.HasLease(now) {
 			waiting = nil
 		}
-		for cell := range standing.Ring.SplitCells(waiting) {
+		for cell := range localState.Ring.SplitCells(waiting) {
 			deferred := cells[cell.Range]
 			if deferred == nil || !slices.Equal(deferred.cell.Group, cell.Group) {
 				previous := deferred
@@ -65,22 +75,22 @@ func (s *Service) runDeferralPolls() {
 }
 
 // reviewDeferral polls the group of a deferred cell, and acts on the result.
-func (s *Service) reviewDeferral(deferred *deferredCell, silences *silenceTracker) {
+func (s *deferralService) reviewDeferral(deferred *deferredCell, silences *silenceTracker) {
 	defer deferred.isPolling.Store(false)
 	cell := deferred.cell
 	earlierCount, _ := s.Store.CountRange(cell.Range)
-	standing, answers := s.pollHolders(cell)
+	localState, answers := s.pollHolders(cell)
 	silences.addAnswers(s.Runtime.Now(), answers)
-	poll := s.buildPoll(standing, cell, answers, silences)
+	poll := s.buildPoll(localState, cell, answers, silences)
 	poll.HasMissedWrite = s.hasMissedWrite(deferred, answers, earlierCount)
-	holderCount := deferred.countHolders(standing, answers, poll.CellBytes)
-	if _, isSameGroup := s.Membership.GetStanding().MatchGroup(cell.Range, cell.Group.ComputeID()); !isSameGroup {
+	holderCount := deferred.countHolders(localState, answers, poll.CellBytes)
+	if _, isSameGroup := s.Membership.GetLocalState().MatchGroup(cell.Range, cell.Group.ComputeID()); !isSameGroup {
 		return
 	}
 	s.endDeferral(cell.Range, poll.FindRepairReason())
 	s.adoptDeadline(cell.Range, answers)
 	silent := slices.DeleteFunc(slices.Clone(cell.Group), func(position placement.Position) bool {
-		return answers[position] != nil || position == standing.Self.Position()
+		return answers[position] != nil || position == localState.Self.Position()
 	})
 	switch silences.chooseAction(holderCount, silent) {
 	case repairpolicy.ActionWait:
@@ -93,17 +103,17 @@ func (s *Service) reviewDeferral(deferred *deferredCell, silences *silenceTracke
 
 // copyProvisionally fetches the parts of a deferred cell for as long as the silence of the members at silent justifies that.
 // The parts of an earlier call cost one summary each.
-func (s *Service) copyProvisionally(cell placement.Cell, holderCount int, silent []placement.Position, silences *silenceTracker) {
+func (s *deferralService) copyProvisionally(cell placement.Cell, holderCount int, silent []placement.Position, silences *silenceTracker) {
 	isCopied, part := true, cell
 	for index := range repairpolicy.PartCount {
-		standing := s.Membership.GetStanding()
-		_, isSameGroup := standing.MatchGroup(cell.Range, cell.Group.ComputeID())
-		if !isSameGroup || s.getRemainingDelay(standing, cell.Range) <= 0 || silences.chooseAction(holderCount, silent) != repairpolicy.ActionCopyPart {
+		localState := s.Membership.GetLocalState()
+		_, isSameGroup := localState.MatchGroup(cell.Range, cell.Group.ComputeID())
+		if !isSameGroup || s.getRemainingDelay(localState, cell.Range) <= 0 || silences.chooseAction(holderCount, silent) != repairpolicy.ActionCopyPart {
 			return
 		}
 		part.Range = record.Range{First: cell.Range.Interpolate(index, repairpolicy.PartCount), Last: cell.Range.Interpolate(index+1, repairpolicy.PartCount)}
 		isCopied = s.comparisons.fetchDeferredPart(part) && isCopied
-		answers := s.pollMembers(standing, cell, standing.GetMembers(silent))
+		answers := s.pollMembers(localState, cell, localState.GetMembers(silent))
 		silences.addAnswers(s.Runtime.Now(), answers)
 		remaining := slices.DeleteFunc(slices.Clone(silent), func(position placement.Position) bool { return answers[position] != nil })
 		holderCount, silent = holderCount+len(silent)-len(remaining), remaining
@@ -114,7 +124,7 @@ func (s *Service) copyProvisionally(cell placement.Cell, holderCount int, silent
 }
 
 // adoptDeadline shortens the deferral of keys to the least delay that answers pass on.
-func (s *Service) adoptDeadline(keys record.Range, answers map[placement.Position]*wire.SummaryAnswer) {
+func (s *deferralService) adoptDeadline(keys record.Range, answers map[placement.Position]*wire.SummaryAnswer) {
 	delay := sched.Forever
 	for _, answer := range answers {
 		if answer != nil && answer.InheritedDelay > 0 && answer.InheritedDelay <= s.Network.Scale(voting.MaxRepairDelay) {
@@ -125,22 +135,22 @@ func (s *Service) adoptDeadline(keys record.Range, answers map[placement.Positio
 		return
 	}
 	// The parts of a cell can have different deadlines. A difference below the time of a poll is noise, and not worth a write of the ledger.
-	ledger, latestAt := s.Membership.GetStanding().Ledger, s.Runtime.Now().Add(delay+s.Network.LeaseDuration()/pollTimeDivisor)
+	ledger, latestAt := s.Membership.GetLocalState().Ledger, s.Runtime.Now().Add(delay+s.Network.LeaseDuration()/pollTimeDivisor)
 	if ledger.ListDeferredKeys().Subtract(ledger.ListDueKeys(latestAt)).Overlaps(keys) {
 		s.Membership.ShortenDeferral(keys, delay)
 	}
 }
 
 // getRemainingDelay returns the time until the first deadline at either end of keys. It is not positive unless they are deferred.
-func (s *Service) getRemainingDelay(standing *membership.Standing, keys record.Range) time.Duration {
-	if !standing.Ledger.GetState(keys).IsDeferred() {
+func (s *deferralService) getRemainingDelay(localState *membership.LocalState, keys record.Range) time.Duration {
+	if !localState.Ledger.GetState(keys).IsDeferred() {
 		return 0
 	}
-	return min(standing.Ledger.GetDeadline(keys.First), standing.Ledger.GetDeadline(keys.Last)).Sub(s.Runtime.Now())
+	return min(localState.Ledger.GetDeadline(keys.First), localState.Ledger.GetDeadline(keys.Last)).Sub(s.Runtime.Now())
 }
 
 // hasMissedWrite updates deferred.deficit. The node had earlierCount records of the cell before it asked for answers.
-func (s *Service) hasMissedWrite(deferred *deferredCell, answers map[placement.Position]*wire.SummaryAnswer, earlierCount int64) bool {
+func (s *deferralService) hasMissedWrite(deferred *deferredCell, answers map[placement.Position]*wire.SummaryAnswer, earlierCount int64) bool {
 	var counts []int64
 	for _, position := range deferred.cell.Group {
 		if answer := answers[position]; answer != nil && answer.IsWholeCopy() {
@@ -151,21 +161,9 @@ func (s *Service) hasMissedWrite(deferred *deferredCell, answers map[placement.P
 	return len(counts) >= quorum.Intersecting && deferred.deficit.AddPoll(s.Runtime.Now(), slices.Min(counts)-ownCount, slices.Max(counts)-earlierCount, hintTimeout)
 }
 
-// endDeferral starts the copy of the deferred cells that keys touches, unless reason is empty.
-func (s *Service) endDeferral(keys record.Range, reason string) {
-	standing := s.Membership.GetStanding()
-	if reason == "" || !standing.Ledger.GetState(keys).IsDeferred() {
-		return
-	}
-	for _, cell := range listTouchedCells(standing, record.RangeSet{keys}.Subtract(standing.Ledger.ListDueKeys(s.Runtime.Now()))) {
-		s.Logger.Info("repairing a deferred cell", "first_key", cell.First, "reason", reason)
-		s.Membership.EndDeferral(cell)
-	}
-}
-
 // listTouchedCells returns the cells of the node's range that overlap keys.
-func listTouchedCells(standing *membership.Standing, keys record.RangeSet) (cells []record.Range) {
-	for cell := range standing.Ring.SplitCells(standing.Responsibility.Intersect(expandToRings(keys, standing.Ring.GetRingCount()))) {
+func listTouchedCells(localState *membership.LocalState, keys record.RangeSet) (cells []record.Range) {
+	for cell := range localState.Ring.SplitCells(localState.Responsibility.Intersect(replica.ExpandToRings(keys, localState.Ring.GetRingCount()))) {
 		if keys.Overlaps(cell.Range) {
 			cells = append(cells, cell.Range)
 		}
@@ -173,53 +171,41 @@ func listTouchedCells(standing *membership.Standing, keys record.RangeSet) (cell
 	return cells
 }
 
-// NoteRefusedChallenge starts the copy of a suspended cell in keys, because a pruner may need this node's proof.
-func (s *Service) NoteRefusedChallenge(keys record.Range) {
-	s.endSuspension(keys, "a member needs a proof")
-}
-
-// endSuspension starts the copy of the cell of keys if it is suspended, after the node has refused a vote there.
-func (s *Service) endSuspension(keys record.Range, reason string) {
-	if s.Membership.GetStanding().Ledger.GetState(keys) == voting.StateSuspended {
-		s.endDeferral(keys, reason)
-	}
-}
-
 // pollHolders returns the totals and reports of the group of cell, of its former holders that are joining, and of the members that will enter it.
-func (s *Service) pollHolders(cell placement.Cell) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer) {
-	standing := s.Membership.GetStanding()
-	members := slices.DeleteFunc(standing.GetMembers(cell.Group), func(member *identity.Member) bool { return member == standing.Self })
-	for _, named := range standing.Ledger.ListFormerHolders(cell.Range) {
-		if member := standing.GetMember(named.Tenure.Position); member != nil && member.State == identity.StateJoining && !slices.Contains(members, member) {
+func (s *deferralService) pollHolders(cell placement.Cell) (*membership.LocalState, map[placement.Position]*wire.SummaryAnswer) {
+	localState := s.Membership.GetLocalState()
+	members := slices.DeleteFunc(localState.GetMembers(cell.Group), func(member *identity.Member) bool { return member == localState.Self })
+	for _, named := range localState.Ledger.ListFormerHolders(cell.Range) {
+		if member := localState.GetMember(named.Tenure.Position); member != nil && member.State == identity.StateJoining && !slices.Contains(members, member) {
 			members = append(members, member)
 		}
 	}
-	for _, member := range standing.GetMembers(listDisplacers(standing, cell)) {
+	for _, member := range localState.GetMembers(listDisplacers(localState, cell)) {
 		if !slices.Contains(members, member) {
 			members = append(members, member)
 		}
 	}
-	return standing, s.pollMembers(standing, cell, members)
+	return localState, s.pollMembers(localState, cell, members)
 }
 
 // pollMembers returns the totals and reports of members for cell. Those of silent members are nil.
-func (s *Service) pollMembers(standing *membership.Standing, cell placement.Cell, members []*identity.Member) map[placement.Position]*wire.SummaryAnswer {
-	results, answers := sched.NewQueue[summaryResult](s.Runtime), map[placement.Position]*wire.SummaryAnswer{}
-	query := wire.SummaryQuery{Range: cell.Range, Group: cell.Group.ComputeID(), RemainingDelay: s.getRemainingDelay(standing, cell.Range)}
+func (s *deferralService) pollMembers(localState *membership.LocalState, cell placement.Cell, members []*identity.Member) map[placement.Position]*wire.SummaryAnswer {
+	results, answers := sched.NewQueue[summary.Result](s.Runtime), map[placement.Position]*wire.SummaryAnswer{}
+	query := wire.SummaryQuery{Range: cell.Range, Group: cell.Group.ComputeID(), RemainingDelay: s.getRemainingDelay(localState, cell.Range)}
 	for _, member := range members {
-		s.summaries.request(member, query, results.Push)
+		s.summaries.Request(member, query, results.Push)
 	}
 	for range members {
 		result, _ := results.Pop(sched.Forever)
-		answers[result.reply.Peer.Position()] = result.answer
+		answers[result.Reply.Peer.Position()] = result.Answer
 	}
 	return answers
 }
 
 // listDisplacers returns the joining members that will enter the group of cell, if the node will be outside of it then.
-func listDisplacers(standing *membership.Standing, cell placement.Cell) []placement.Position {
-	future := standing.GetFutureRing().FindGroup(cell.Range.First)
-	if future.Contains(standing.Self.Position()) {
+func listDisplacers(localState *membership.LocalState, cell placement.Cell) []placement.Position {
+	future := localState.GetFutureRing().FindGroup(cell.Range.First)
+	if future.Contains(localState.Self.Position()) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(future), cell.Group.Contains)
@@ -227,10 +213,10 @@ func listDisplacers(standing *membership.Standing, cell placement.Cell) []placem
 
 // listAdvancingDisplacers is listDisplacers, but returns none if any of them may never take the cell over:
 // it is blocked, or it is silent and isLost holds for it.
-func listAdvancingDisplacers(standing *membership.Standing, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer,
+func listAdvancingDisplacers(localState *membership.LocalState, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer,
 	isLost func(placement.Position) bool,
 ) []placement.Position {
-	displacers := listDisplacers(standing, cell)
+	displacers := listDisplacers(localState, cell)
 	if slices.ContainsFunc(displacers, func(position placement.Position) bool {
 		answer := answers[position]
 		return answer == nil && isLost(position) || answer != nil && answer.IsJoinBlocked
@@ -242,11 +228,11 @@ func listAdvancingDisplacers(standing *membership.Standing, cell placement.Cell,
 
 // countHolders returns the other members that have the cell, which has cellBytes, or are copying it. It replaces d.missingBytes.
 // A complete member counts in any view, because it may not have heard of the eviction yet.
-func (d *deferredCell) countHolders(standing *membership.Standing, answers map[placement.Position]*wire.SummaryAnswer, cellBytes int64) (count int) {
-	ownPositions, missingBytes := standing.Self.Certificate.GetRingPositions(), map[placement.Position]int64{}
+func (d *deferredCell) countHolders(localState *membership.LocalState, answers map[placement.Position]*wire.SummaryAnswer, cellBytes int64) (count int) {
+	ownPositions, missingBytes := localState.Self.Certificate.GetRingPositions(), map[placement.Position]int64{}
 	// Two members can have deferred different parts of the cell. Both must compare their distances to the same key.
-	lastKey := standing.Ring.FindCell(record.Range{First: d.cell.Range.First, Last: record.FullRange.Last}).Range.Last
-	for _, member := range standing.GetMembers(d.cell.Group) {
+	lastKey := localState.Ring.FindCell(record.Range{First: d.cell.Range.First, Last: record.FullRange.Last}).Range.Last
+	for _, member := range localState.GetMembers(d.cell.Group) {
 		position := member.Position()
 		answer := answers[position]
 		if answer == nil {
@@ -269,15 +255,15 @@ func (d *deferredCell) countHolders(standing *membership.Standing, answers map[p
 }
 
 // buildPoll returns all but HasMissedWrite. A silent newcomer stays due until its eviction is overdue.
-func (s *Service) buildPoll(standing *membership.Standing, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer, silences *silenceTracker) (poll voting.Poll) {
+func (s *deferralService) buildPoll(localState *membership.LocalState, cell placement.Cell, answers map[placement.Position]*wire.SummaryAnswer, silences *silenceTracker) (poll voting.Poll) {
 	_, poll.OwnBytes = s.Store.CountRange(cell.Range)
 	for _, position := range cell.Group {
 		if answer := answers[position]; answer != nil {
 			poll.CellBytes = max(poll.CellBytes, answer.Parts[0].Bytes)
 		}
 	}
-	formerHolders := standing.Ledger.ListFormerHolders(cell.Range)
-	displacers := listAdvancingDisplacers(standing, cell, answers, silences.isEvictionOverdue)
+	formerHolders := localState.Ledger.ListFormerHolders(cell.Range)
+	displacers := listAdvancingDisplacers(localState, cell, answers, silences.isEvictionOverdue)
 	poll.IsNewcomerDue = slices.ContainsFunc(displacers, func(position placement.Position) bool { return formerHolders.FindHolder(position) == nil })
 	for _, named := range formerHolders {
 		switch answer, isAsked := answers[named.Tenure.Position]; {
@@ -294,14 +280,14 @@ func (s *Service) buildPoll(standing *membership.Standing, cell placement.Cell, 
 // tryDeferCell reports whether this joining node may take cell over without copying it, and if so has it deferred from then on.
 // The 6 members that stay must be whole copies, and either the displaced member has deferred the cell, or a newcomer will displace this node in turn.
 // The member whose eviction caused the deferral does not inherit it.
-func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
-	standing, answers, answer := s.pollDisplaced(cell, cellBytes)
+func (s *deferralService) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
+	localState, answers, answer := s.pollDisplaced(cell, cellBytes)
 	if answer == nil {
 		return false
 	}
-	self := standing.Self.Position()
+	self := localState.Self.Position()
 	isReturner := answer.Report.FormerHolders.FindHolder(self) != nil
-	isCopyNeeded := !answer.IsDeferred && len(listAdvancingDisplacers(standing, cell, answers, func(placement.Position) bool { return true })) == 0
+	isCopyNeeded := !answer.IsDeferred && len(listAdvancingDisplacers(localState, cell, answers, func(placement.Position) bool { return true })) == 0
 	if isReturner || isCopyNeeded {
 		return false
 	}
@@ -311,13 +297,13 @@ func (s *Service) tryDeferCell(cell placement.Cell, cellBytes int64) bool {
 
 // pollDisplaced returns all answers, and that of the member that this joining node would displace from cell.
 // That is nil unless the 6 members that stay are whole copies, and the seventh copy may wait.
-func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membership.Standing, map[placement.Position]*wire.SummaryAnswer, *wire.SummaryAnswer) {
+func (s *deferralService) pollDisplaced(cell placement.Cell, cellBytes int64) (*membership.LocalState, map[placement.Position]*wire.SummaryAnswer, *wire.SummaryAnswer) {
 	// A node has about 7 cells on each ring. The estimate spares a small archive the poll.
 	if s.Network.Scale(voting.ComputeRepairDelay(cellBytes, s.Network.GetRepairDelayBytes()))*time.Duration(quorum.GroupSize*s.Network.GetRingCount()) <= s.Network.LeaseDuration() {
 		return nil, nil, nil
 	}
-	standing, answers := s.pollHolders(cell)
-	members := standing.GetMembers(cell.Group)
+	localState, answers := s.pollHolders(cell)
+	members := localState.GetMembers(cell.Group)
 	if len(members) < quorum.GroupSize {
 		return nil, nil, nil
 	}
@@ -334,5 +320,29 @@ func (s *Service) pollDisplaced(cell placement.Cell, cellBytes int64) (*membersh
 	}) {
 		return nil, nil, nil
 	}
-	return standing, answers, answer
+	return localState, answers, answer
+}
+
+// endDeferral starts the copy of the deferred cells that keys touches, unless reason is empty.
+func (s *Config) endDeferral(keys record.Range, reason string) {
+	localState := s.Membership.GetLocalState()
+	if reason == "" || !localState.Ledger.GetState(keys).IsDeferred() {
+		return
+	}
+	for _, cell := range listTouchedCells(localState, record.RangeSet{keys}.Subtract(localState.Ledger.ListDueKeys(s.Runtime.Now()))) {
+		s.Logger.Info("repairing a deferred cell", "first_key", cell.First, "reason", reason)
+		s.Membership.EndDeferral(cell)
+	}
+}
+
+// NoteRefusedChallenge starts the copy of a suspended cell in keys, because a pruner may need this node's proof.
+func (s *Service) NoteRefusedChallenge(keys record.Range) {
+	s.config.endSuspension(keys, "a member needs a proof")
+}
+
+// endSuspension starts the copy of the cell of keys if it is suspended, after the node has refused a vote there.
+func (s *Config) endSuspension(keys record.Range, reason string) {
+	if s.Membership.GetLocalState().Ledger.GetState(keys) == voting.StateSuspended {
+		s.endDeferral(keys, reason)
+	}
 }

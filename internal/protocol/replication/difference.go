@@ -6,9 +6,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 )
 
 const (
@@ -31,7 +31,7 @@ func (c *comparison) coverMember(member *identity.Member, remote wire.Summary, d
 	defer c.acquireSlot(remote, local)()
 	// The totals show that the node stays full, so it rarely requests the key lists.
 	size := estimateMissingSize(remote, local)
-	staysFull := size > 0 && s.Store.GetFailure() == nil && !s.hasSpaceFor(size)
+	staysFull := size > 0 && s.Store.GetFailure() == nil && !s.intake.hasSpaceFor(size)
 	if staysFull && !s.claimListing(c.cell.Range, remote.Fingerprint) {
 		c.fetcher.markFull(size)
 		return true
@@ -94,12 +94,12 @@ func (d *differenceSearch) compareParts(keys record.Range, parts []wire.Summary,
 	if hasRemainder || len(d.unlisted) > wire.MaxRangeCount-splitCount && !d.fetchUnlisted() {
 		return false
 	}
-	results := sched.NewQueue[summaryResult](s.Runtime)
+	results := sched.NewQueue[summary.Result](s.Runtime)
 	for _, part := range differing {
-		s.summaries.request(d.member, wire.SummaryQuery{Range: part, PartCount: splitCount}, results.Push)
+		s.summaries.Request(d.member, wire.SummaryQuery{Range: part, PartCount: splitCount}, results.Push)
 	}
 	for range differing {
-		if result, _ := results.Pop(sched.Forever); result.answer == nil || result.answer.DiskEpoch != d.diskEpoch || !d.compareParts(result.keys, result.answer.Parts, depth+1) {
+		if result, _ := results.Pop(sched.Forever); result.Answer == nil || result.Answer.DiskEpoch != d.diskEpoch || !d.compareParts(result.Keys, result.Answer.Parts, depth+1) {
 			return false
 		}
 	}
@@ -110,7 +110,7 @@ func (d *differenceSearch) compareParts(keys record.Range, parts []wire.Summary,
 func (d *differenceSearch) fetchUnlisted() bool {
 	s, keys := d.service, d.unlisted
 	for d.unlisted = nil; len(keys) > 0 && d.fetcher.acceptsEntries(); {
-		page, _ := rpc.Decode[wire.ListReply](s.summaries.call(d.member, wire.Encode(wire.MethodList, &keys)))
+		page, _ := rpc.Decode[wire.ListReply](s.summaries.Call(d.member, wire.Encode(wire.MethodList, &keys)))
 		if page == nil || page.DiskEpoch != d.diskEpoch || d.fetcher.hasFailed() {
 			return false
 		}
@@ -131,10 +131,16 @@ func (d *differenceSearch) fetchUnlisted() bool {
 	return true
 }
 
-// callForComparison sends a request for summaries or keys, and counts its bytes.
-func (s *Service) callForComparison(member *identity.Member, request transport.Message) rpc.Reply {
-	reply := s.Client.Call(member, transport.ClassRepair, request, summaryTimeout)
-	s.reconciliationBytes.Add(int64(len(request.Header) + len(reply.Header)))
-	s.Membership.SyncTableOnMismatch(reply)
-	return reply
+// selectUnreadable returns those of denied, which lister has listed and not supplied, that it does not report as corrupt. A read error can pass.
+func (s *comparisonService) selectUnreadable(lister *identity.Member, denied []record.Key) (unreadable []record.Key) {
+	results := sched.NewQueue[summary.Result](s.Runtime)
+	for _, key := range denied {
+		s.summaries.Request(lister, wire.SummaryQuery{Range: record.Span(key)}, results.Push)
+	}
+	for range denied {
+		if result, _ := results.Pop(sched.Forever); result.Answer == nil || !result.Answer.IsCorrupt {
+			unreadable = append(unreadable, result.Keys.First)
+		}
+	}
+	return unreadable
 }

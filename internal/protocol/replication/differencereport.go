@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 )
 
 // A member that lacks a record cannot know that, and may ask nobody. So a node that finds a difference compares with the whole group,
@@ -49,7 +50,7 @@ func (c *comparison) reportDifference() {
 			return result.member == member && result.answer.Parts[0].Fingerprint == fingerprint
 		})
 		if !isEqual {
-			c.service.summaries.request(member, query, func(summaryResult) {})
+			c.service.summaries.Request(member, query, func(summary.Result) {})
 		}
 	}
 }

@@ -29,7 +29,7 @@ const (
 
 // fetcher passes the records that one cell lacks to the node's downloader. One task calls add and finishMember.
 type fetcher struct {
-	service *Service
+	service *Intake
 	class   transport.Class
 	keys    record.Range
 	// isAbandoned is set once the node has been found not to retain all of keys. It would prune what it fetches.
@@ -59,7 +59,7 @@ type fetcher struct {
 	missingSize uint32
 }
 
-func (s *Service) newFetcher(class transport.Class, keys record.Range, sources []*identity.Member) *fetcher {
+func (s *Intake) newFetcher(class transport.Class, keys record.Range, sources []*identity.Member) *fetcher {
 	return &fetcher{service: s, class: class, keys: keys, sources: sources, tasks: sched.NewTaskGroup(s.Runtime, concurrentJobCount)}
 }
 
@@ -74,7 +74,7 @@ func (f *fetcher) observeReply(reply rpc.Reply) {
 
 // isRetained reports whether the node has retained the whole cell at this and every earlier call. It never blocks.
 func (f *fetcher) isRetained() bool {
-	if !f.service.Membership.GetStanding().Retained.Covers(f.keys) {
+	if !f.service.Membership.GetLocalState().Retained.Covers(f.keys) {
 		f.isAbandoned.Store(true)
 	}
 	return !f.isAbandoned.Load()
@@ -209,21 +209,21 @@ func toJobClass(class transport.Class) qos.Class {
 }
 
 // HandleFetch answers wire.MethodFetch.
-func (s *Service) HandleFetch(sender *identity.Member, class transport.Class, request *wire.Fetch) transport.Message {
+func (s *Intake) HandleFetch(sender *identity.Member, class transport.Class, request *wire.Fetch) transport.Message {
 	reply := wire.StatusBusy.NewReply()
 	s.Governor.Run(qos.NewPeerFlow(toJobClass(class), sender.Position()), int(min(request.MaxBytes, bulk.MaxBatchBytes)), fetchQueueTimeout, func() {
-		reply = s.Stage.HandleFetch(sender.Position(), request)
+		reply = s.stage.HandleFetch(sender.Position(), request)
 	})
 	return reply
 }
 
 // HandlePush answers wire.MethodPush once it has fetched the offered records from sender.
-func (s *Service) HandlePush(sender *identity.Member, offered []record.Entry) transport.Message {
+func (s *Intake) HandlePush(sender *identity.Member, offered []record.Entry) transport.Message {
 	if len(offered) == 0 || record.SumSizes(offered) > bulk.MaxBatchBytes {
 		return wire.StatusMalformed.NewReply()
 	}
 	keys := record.Span(offered[0].Key, offered[len(offered)-1].Key)
-	if !s.Membership.GetStanding().Accepts(keys) {
+	if !s.Membership.GetLocalState().Accepts(keys) {
 		return wire.StatusViewMismatch.NewReply()
 	}
 	s.endDeferral(keys, "a pruner lacks proofs")
@@ -231,7 +231,7 @@ func (s *Service) HandlePush(sender *identity.Member, offered []record.Entry) tr
 		Class: transport.ClassHandoff, Rank: rankSmall, Entries: offered, Lister: sender,
 		ListSources: func() (responders, fallbacks []*identity.Member) { return []*identity.Member{sender}, nil },
 		IsNeeded: func(key record.Key) bool {
-			entry, isStored := s.findEntry(key)
+			entry, isStored := s.Store.FindEntry(key)
 			return !isStored || entry.Damaged
 		},
 		CountBytes: func(int) {}, // The sender counts them.

@@ -16,7 +16,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 )
 
 // Members that are revoked behind a partition keep their leases, and may have every copy of a saved record. So a revoked node
@@ -40,8 +42,14 @@ const (
 	restoredHandOverFormat = "this node is revoked and is handing its records over, but its store may have records that only a restart finds (%v); restart the node"
 )
 
+// HandOver gives the records of a revoked node to their groups, and receives those of other revoked nodes.
+type HandOver struct {
+	*Config
+	alarms *alarmSet
+}
+
 // HandleRevokedRequest answers a request of the revoked member with senderKey.
-func (s *Service) HandleRevokedRequest(senderKey identity.PublicKey, request transport.Message) transport.Message {
+func (s *HandOver) HandleRevokedRequest(senderKey identity.PublicKey, request transport.Message) transport.Message {
 	if s.Membership.IsKeyStolen(senderKey) {
 		return wire.StatusUnknownPeer.NewReply()
 	}
@@ -54,14 +62,14 @@ func (s *Service) HandleRevokedRequest(senderKey identity.PublicKey, request tra
 	return wire.StatusUnknownPeer.NewReply()
 }
 
-func (s *Service) handleOffer(offered *wire.KeyList) transport.Message {
+func (s *HandOver) handleOffer(offered *wire.KeyList) transport.Message {
 	keys := *offered
 	switch {
 	case len(keys) == 0:
 		return wire.StatusMalformed.NewReply()
 	case s.Store.GetFailure() != nil:
 		return wire.StatusDiskFailed.NewReply()
-	case !s.Membership.GetStanding().Accepts(record.Span(keys...)):
+	case !s.Membership.GetLocalState().Accepts(record.Span(keys...)):
 		return wire.StatusViewMismatch.NewReply()
 	}
 	missing := proof.NewBitmap(len(keys))
@@ -73,17 +81,17 @@ func (s *Service) handleOffer(offered *wire.KeyList) transport.Message {
 	return wire.Encode(wire.StatusOK, &missing)
 }
 
-func (s *Service) hasIntactEntry(key record.Key) bool {
-	entry, isStored := s.findEntry(key)
+func (s *HandOver) hasIntactEntry(key record.Key) bool {
+	entry, isStored := s.Store.FindEntry(key)
 	return isStored && !entry.Damaged
 }
 
-func (s *Service) handleHandOver(senderKey identity.PublicKey, item record.Record) transport.Message {
+func (s *HandOver) handleHandOver(senderKey identity.PublicKey, item record.Record) transport.Message {
 	// A record also takes an entry in the index and a header on the disk.
 	const minChargedBytes = 256
 	chargedBytes, limit := int64(max(len(item.Data), minChargedBytes)), max(s.CapacityBytes/revokedShareDivisor, record.MaxSize)
 	switch {
-	case !s.Membership.GetStanding().Accepts(record.Span(item.Key)):
+	case !s.Membership.GetLocalState().Accepts(record.Span(item.Key)):
 		return wire.StatusViewMismatch.NewReply()
 	case s.hasIntactEntry(item.Key):
 		return wire.StatusOK.NewReply()
@@ -94,7 +102,7 @@ func (s *Service) handleHandOver(senderKey identity.PublicKey, item record.Recor
 	} else if err != nil {
 		return wire.StatusDiskFailed.NewReply()
 	}
-	status := s.storeRecords(quota.PriorityRepair, []record.Record{item})
+	status := s.Store.PutRecords(quota.PriorityRepair, []record.Record{item})
 	if status != wire.StatusOK {
 		allowances.RefundBytes(senderKey, chargedBytes)
 	}
@@ -102,11 +110,11 @@ func (s *Service) handleHandOver(senderKey identity.PublicKey, item record.Recor
 }
 
 // runHandOver waits for the node's revocation, and keeps an alarm until each member of their groups has confirmed its records.
-func (s *Service) runHandOver() {
+func (s *HandOver) runHandOver() {
 	for changed := s.Membership.Subscribe(); !s.Membership.IsKeyRevoked(s.Key.Public()); {
 		changed.Wait(sched.Forever)
 	}
-	s.setAlarm(alarmHandOver, handOverText)
+	s.alarms.setAlarm(alarmHandOver, handOverText)
 	s.clearMemberAlarms()
 	// The other members on its side of a partition may learn of their revocations only through their heartbeats to this node.
 	earliestEnd := s.Runtime.Now().Add(s.Network.LeaseDuration())
@@ -119,10 +127,10 @@ func (s *Service) runHandOver() {
 			break
 		}
 		for count := recordCount; count == recordCount && s.Store.HasUnreadableData(); count, _ = s.Store.CountRange(record.FullRange) {
-			s.setAlarm(alarmHandOver, unreadableHandOverText)
+			s.alarms.setAlarm(alarmHandOver, unreadableHandOverText)
 			sched.Sleep(s.Runtime, s.getMaxRetryDelay())
 		}
-		s.setAlarm(alarmHandOver, handOverText)
+		s.alarms.setAlarm(alarmHandOver, handOverText)
 	}
 	if s.describeUnindexedData() == "" {
 		s.retryHandOverStep(view, func(view *membership.View, _ sched.Instant) bool {
@@ -131,19 +139,19 @@ func (s *Service) runHandOver() {
 	}
 	for ; ; sched.Sleep(s.Runtime, s.Network.LeaseDuration()) { // The operator can put a file back at any time.
 		s.clearMemberAlarms() // A comparison from before the revocation may have raised one since.
-		s.setAlarm(alarmHandOver, s.describeUnindexedData())
+		s.alarms.setAlarm(alarmHandOver, s.describeUnindexedData())
 	}
 }
 
 // clearMemberAlarms clears the alarms of repairs and joins, which a revoked node never continues.
-func (s *Service) clearMemberAlarms() {
+func (s *HandOver) clearMemberAlarms() {
 	for _, kind := range []alarmKind{alarmPossibleLoss, alarmUnreachable, alarmFull, alarmTooSmall} {
-		s.clearCellAlarm(kind, record.RangeSet{record.FullRange})
+		s.alarms.clearCellAlarm(kind, record.RangeSet{record.FullRange})
 	}
 }
 
 // describeUnindexedData returns an alarm if the store may lack records that the operator can put back, or has put back since the start.
-func (s *Service) describeUnindexedData() string {
+func (s *HandOver) describeUnindexedData() string {
 	if err := s.Store.CheckRestoredData(); err != nil {
 		return fmt.Sprintf(restoredHandOverFormat, err)
 	} else if missing := s.Store.ListMissingData(); len(missing) > 0 {
@@ -163,7 +171,7 @@ type handOverProgress struct {
 
 // retryHandOverStep calls step with a member's view, and the time at which that was requested, until step returns true. It returns the last view.
 // previous is an earlier one, or nil. With a stolen key it raises an alarm and never returns.
-func (s *Service) retryHandOverStep(previous *membership.View, step func(view *membership.View, requestedAt sched.Instant) bool) *membership.View {
+func (s *HandOver) retryHandOverStep(previous *membership.View, step func(view *membership.View, requestedAt sched.Instant) bool) *membership.View {
 	backoff := sched.Backoff{First: s.getMaxRetryDelay(), Max: max(s.Network.LeaseDuration()/4, s.getMaxRetryDelay())}
 	for ; ; sched.Sleep(s.Runtime, sched.AddJitter(s.Runtime, backoff.NextDelay())) {
 		requestedAt := s.Runtime.Now()
@@ -172,7 +180,7 @@ func (s *Service) retryHandOverStep(previous *membership.View, step func(view *m
 			previous = view
 		}
 		if s.Membership.IsKeyStolen(s.Key.Public()) {
-			s.setAlarm(alarmHandOver, stolenKeyText)
+			s.alarms.setAlarm(alarmHandOver, stolenKeyText)
 		} else if view != nil && step(view, requestedAt) {
 			return view
 		}
@@ -180,7 +188,7 @@ func (s *Service) retryHandOverStep(previous *membership.View, step func(view *m
 }
 
 // handOverIndexedRecords returns a view from after earliestEnd in which every record that the index had at the call is on a full group.
-func (s *Service) handOverIndexedRecords(previous *membership.View, earliestEnd sched.Instant) *membership.View {
+func (s *HandOver) handOverIndexedRecords(previous *membership.View, earliestEnd sched.Instant) *membership.View {
 	progress, isAcknowledged := &handOverProgress{confirmed: map[placement.Position]record.RangeSet{}}, false
 	return s.retryHandOverStep(previous, func(view *membership.View, requestedAt sched.Instant) bool {
 		isAcknowledged = isAcknowledged || s.Membership.AcknowledgeRevocation(view, identity.StageNotified)
@@ -191,14 +199,14 @@ func (s *Service) handOverIndexedRecords(previous *membership.View, earliestEnd 
 		if member := progress.exhausted.Swap(nil); member != nil {
 			text += fmt.Sprintf(usedAllowanceFormat, member.Position())
 		}
-		s.setAlarm(alarmHandOver, text)
+		s.alarms.setAlarm(alarmHandOver, text)
 		return false
 	})
 }
 
 // handOverLastCopies sends the records that no answering member of their group has, and reports whether a member has taken each.
 // It precedes the other records, which a member can also fetch from its group, and which could use up the allowance.
-func (s *Service) handOverLastCopies(view *membership.View, progress *handOverProgress) bool {
+func (s *HandOver) handOverLastCopies(view *membership.View, progress *handOverProgress) bool {
 	isFinished := true
 	for cell := range view.Ring.SplitCells(record.RangeSet{record.FullRange}.Subtract(progress.copied)) {
 		accepted, isRefused := s.handOverRange(cell.Range, func(page wire.KeyList) (isRefused, isUnreadable bool) {
@@ -224,7 +232,7 @@ func (s *Service) handOverLastCopies(view *membership.View, progress *handOverPr
 
 // runHandOverPass offers each member the keys of its groups that are not in progress.confirmed, and adds those that it then has.
 // It reports whether every record is on a full group.
-func (s *Service) runHandOverPass(view *membership.View, progress *handOverProgress) bool {
+func (s *HandOver) runHandOverPass(view *membership.View, progress *handOverProgress) bool {
 	confirmed, isFinished := progress.confirmed, true
 	hasRefused := map[placement.Position]bool{}
 	for cell := range view.Ring.SplitCells(record.RangeSet{record.FullRange}) {
@@ -247,7 +255,7 @@ func (s *Service) runHandOverPass(view *membership.View, progress *handOverProgr
 }
 
 // handOverRange calls sendPage for the records in keys, until a page is refused. accepted is the keys of the pages that were sent whole.
-func (s *Service) handOverRange(keys record.Range, sendPage func(wire.KeyList) (isRefused, isUnreadable bool)) (accepted record.RangeSet, isRefused bool) {
+func (s *HandOver) handOverRange(keys record.Range, sendPage func(wire.KeyList) (isRefused, isUnreadable bool)) (accepted record.RangeSet, isRefused bool) {
 	for remainder, hasRemainder := keys, true; hasRemainder && !isRefused; {
 		var page wire.KeyList
 		for _, entry := range s.Store.AppendEntries(nil, remainder, wire.MaxListCount) {
@@ -269,7 +277,7 @@ func (s *Service) handOverRange(keys record.Range, sendPage func(wire.KeyList) (
 }
 
 // handOverPage sends member the records of page that it lacks. isUnreadable reports that this node cannot read one of those.
-func (s *Service) handOverPage(member *identity.Member, page wire.KeyList, progress *handOverProgress) (isRefused, isUnreadable bool) {
+func (s *HandOver) handOverPage(member *identity.Member, page wire.KeyList, progress *handOverProgress) (isRefused, isUnreadable bool) {
 	missing, ok := s.offerRecords(member, page)
 	if !ok {
 		return true, false
@@ -278,10 +286,10 @@ func (s *Service) handOverPage(member *identity.Member, page wire.KeyList, progr
 }
 
 // offerRecords returns the keys of page that member lacks, and false if it has not accepted the offer.
-func (s *Service) offerRecords(member *identity.Member, page wire.KeyList) (missingKeys wire.KeyList, ok bool) {
-	fanout := s.Client.NewFanout(transport.ClassHandoff, summaryTimeout)
+func (s *HandOver) offerRecords(member *identity.Member, page wire.KeyList) (missingKeys wire.KeyList, ok bool) {
+	fanout := s.Client.NewFanout(transport.ClassHandoff, summary.Timeout)
 	fanout.Send(member, wire.Encode(wire.MethodOfferRecords, &page))
-	reply, _ := fanout.ReceiveUnlessStalled(summaryTimeout)
+	reply, _ := fanout.ReceiveUnlessStalled(summary.Timeout)
 	s.Membership.SyncTableOnMismatch(reply)
 	missing, _ := rpc.Decode[proof.Bitmap](reply)
 	if missing == nil {
@@ -296,7 +304,7 @@ func (s *Service) offerRecords(member *identity.Member, page wire.KeyList) (miss
 }
 
 // sendRecords sends member the records with keys, until it refuses one.
-func (s *Service) sendRecords(member *identity.Member, keys wire.KeyList, progress *handOverProgress) (isRefused, isUnreadable bool) {
+func (s *HandOver) sendRecords(member *identity.Member, keys wire.KeyList, progress *handOverProgress) (isRefused, isUnreadable bool) {
 	var refusedCount, unreadableCount atomic.Int32
 	tasks := sched.NewTaskGroup(s.Runtime, concurrentHandOverCount)
 	for _, key := range keys {
@@ -311,7 +319,7 @@ func (s *Service) sendRecords(member *identity.Member, keys wire.KeyList, progre
 			}
 			s.Governor.Pace(qos.ClassHandoff, len(data))
 			request := transport.Message{Kind: uint8(wire.MethodHandOverRecord), Body: data}
-			status := s.Client.Call(member, transport.ClassHandoff, request, requestTimeout).GetStatus()
+			status := s.Client.Call(member, transport.ClassHandoff, request, coordinator.RequestTimeout).GetStatus()
 			if status == wire.StatusRefused {
 				progress.exhausted.Store(member)
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/bulk"
@@ -18,9 +19,20 @@ import (
 // maxPutBytes bounds one write of fetched records, for which an upload's fsync may have to wait.
 const maxPutBytes = 3 << 20
 
-// intake stores the records of one bulk.Job in the space that was reserved for them.
-type intake struct {
-	service     *Service
+// Intake fetches records in bulk and stores them, for repairs, joins and the pushes of pruners. It also answers the fetches of peers.
+type Intake struct {
+	*Config
+	stage        *bulk.Stage
+	downloader   *bulk.Downloader
+	refused      refusedRecords
+	fetchedBytes atomic.Int64
+	// bulkFetchedBytes is the part of fetchedBytes in transfers of a rank other than rankSmall.
+	bulkFetchedBytes atomic.Int64
+}
+
+// jobIntake stores the records of one bulk.Job in the space that was reserved for them.
+type jobIntake struct {
+	service     *Intake
 	class       qos.Class
 	reservation *store.Reservation
 	isRetained  func() bool
@@ -31,13 +43,13 @@ type intake struct {
 
 // downloadEntries runs job for those of its entries for which there is space. It fills in job.StoreBatch, which ends the job once isRetained is false.
 // status is wire.StatusOK, wire.StatusFull or wire.StatusDiskFailed.
-func (s *Service) downloadEntries(job bulk.Job, isRetained func() bool) (result bulk.Result, status wire.Status) {
+func (s *Intake) downloadEntries(job bulk.Job, isRetained func() bool) (result bulk.Result, status wire.Status) {
 	if status := s.retryRefusedRecords(); status != wire.StatusOK {
 		return result, status
 	}
 	reservation, fitting := s.Store.ReserveSpace(job.Entries)
 	defer reservation.Release()
-	current := &intake{service: s, class: toJobClass(job.Class), reservation: reservation, isRetained: isRetained, status: wire.StatusOK}
+	current := &jobIntake{service: s, class: toJobClass(job.Class), reservation: reservation, isRetained: isRetained, status: wire.StatusOK}
 	if len(fitting) < len(job.Entries) {
 		current.status = wire.StatusFull
 	}
@@ -47,7 +59,7 @@ func (s *Service) downloadEntries(job bulk.Job, isRetained func() bool) (result 
 	return result, current.status
 }
 
-func (i *intake) storeBatch(batch transport.Message, entries []record.Entry) bulk.Outcome {
+func (i *jobIntake) storeBatch(batch transport.Message, entries []record.Entry) bulk.Outcome {
 	if !i.isRetained() {
 		return bulk.StoreFailed
 	}
@@ -75,9 +87,9 @@ func (i *intake) storeBatch(batch transport.Message, entries []record.Entry) bul
 	return bulk.BatchStored
 }
 
-func (i *intake) putRecords(records []record.Record) bool {
+func (i *jobIntake) putRecords(records []record.Record) bool {
 	i.reservation.ReleaseFor(records)
-	status := i.service.storeRecords(quota.PriorityRepair, records)
+	status := i.service.Store.PutRecords(quota.PriorityRepair, records)
 	if status == wire.StatusFull {
 		i.service.keepRefusedRecords(records)
 	}
@@ -97,7 +109,7 @@ type refusedRecords struct {
 	retryAt sched.Instant
 }
 
-func (s *Service) keepRefusedRecords(records []record.Record) {
+func (s *Intake) keepRefusedRecords(records []record.Record) {
 	var kept []record.Record
 	if s.fitsQuota(listSizes(records)) {
 		for _, item := range records {
@@ -118,14 +130,14 @@ func listSizes(records []record.Record) []record.Entry {
 	return entries
 }
 
-func (s *Service) fitsQuota(entries []record.Entry) bool {
+func (s *Intake) fitsQuota(entries []record.Entry) bool {
 	reservation, fitting := s.Store.ReserveSpace(entries)
 	reservation.Release()
 	return len(fitting) == len(entries)
 }
 
 // retryRefusedRecords returns wire.StatusOK unless a write is known to fail.
-func (s *Service) retryRefusedRecords() wire.Status {
+func (s *Intake) retryRefusedRecords() wire.Status {
 	if s.Store.GetFailure() != nil {
 		return wire.StatusDiskFailed
 	}
@@ -138,9 +150,14 @@ func (s *Service) retryRefusedRecords() wire.Status {
 	s.refused.mutex.Unlock()
 	if records == nil {
 		return wire.StatusOK
-	} else if !isDue || s.storeRecords(quota.PriorityRepair, records) == wire.StatusFull && s.fitsQuota(listSizes(records)) {
+	} else if !isDue || s.Store.PutRecords(quota.PriorityRepair, records) == wire.StatusFull && s.fitsQuota(listSizes(records)) {
 		return wire.StatusFull
 	}
 	s.keepRefusedRecords(nil)
 	return wire.StatusOK
+}
+
+// hasSpaceFor reports whether a repair could store a record of size bytes. A failed disk has no space. It may write to the disk.
+func (s *Intake) hasSpaceFor(size uint32) bool {
+	return s.retryRefusedRecords() == wire.StatusOK && s.fitsQuota([]record.Entry{{Size: size}})
 }

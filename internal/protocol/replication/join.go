@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -45,7 +46,7 @@ type pieceResult struct {
 
 // join is the state of one stay in identity.StateJoining. One task owns it.
 type join struct {
-	service     *Service
+	service     *Joiner
 	incarnation uint64
 	startedAt   sched.Instant
 	changed     sched.Signal
@@ -75,25 +76,35 @@ type join struct {
 	unansweredCount int
 }
 
+// Joiner copies the range of a joining node, and takes it over in steps.
+type Joiner struct {
+	*Config
+	alarms      *alarmSet
+	summaries   *summary.Batcher
+	comparisons *comparisonService
+	deferrals   *deferralService
+	rankMembers func([]*identity.Member) (ranked []*identity.Member, connectedCount int)
+}
+
 // runJoin takes over the node's range step by step whenever the node is joining.
-func (s *Service) runJoin() {
+func (s *Joiner) runJoin() {
 	changed := s.Membership.Subscribe()
 	var current *join
 	for {
-		standing, now := s.Membership.GetStanding(), s.Runtime.Now()
-		if standing.Self.GetState() != identity.StateJoining {
+		localState, now := s.Membership.GetLocalState(), s.Runtime.Now()
+		if localState.Self.GetState() != identity.StateJoining {
 			current = nil
-		} else if current == nil || current.incarnation != standing.Self.Incarnation || current.restartAt != 0 && now >= current.restartAt {
+		} else if current == nil || current.incarnation != localState.Self.Incarnation || current.restartAt != 0 && now >= current.restartAt {
 			current = &join{
-				service: s, incarnation: standing.Self.Incarnation, startedAt: now, changed: changed,
+				service: s, incarnation: localState.Self.Incarnation, startedAt: now, changed: changed,
 				results: sched.NewQueue[pieceResult](s.Runtime), plan: joinPlan{fixedStepBytes: s.Options.StepBytes},
 				backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()},
 			}
 		}
 		timeout := sched.Forever
-		if current != nil && standing.HasLease(now) && !standing.IsAwaitingTombstones {
+		if current != nil && localState.HasLease(now) && !localState.IsAwaitingTombstones {
 			if timeout = s.getMaxRetryDelay() / 4; !s.IsTooSmall && s.isReachable(now.Sub(current.startedAt)) {
-				current.advance(standing, now)
+				current.advance(localState, now)
 			}
 			if len(current.failed) > 0 {
 				timeout = max(current.retryAt.Sub(now), firstSyncRetryDelay)
@@ -104,12 +115,12 @@ func (s *Service) runJoin() {
 }
 
 // IsWaitingForAddress reports whether the node is joining, and takes nothing over because no peer can connect to it. It does no I/O.
-func (s *Service) IsWaitingForAddress() bool {
-	return s.CheckReachable != nil && s.Membership.GetStanding().Self.GetState() == identity.StateJoining && s.CheckReachable() != nil
+func (s *Joiner) IsWaitingForAddress() bool {
+	return s.CheckReachable != nil && s.Membership.GetLocalState().Self.GetState() == identity.StateJoining && s.CheckReachable() != nil
 }
 
 // isReachable also raises or clears the alarm of a node that has been joining for elapsed.
-func (s *Service) isReachable(elapsed time.Duration) bool {
+func (s *Joiner) isReachable(elapsed time.Duration) bool {
 	// NAT traversal takes up to 17 s to find an address.
 	const alarmGracePeriod = 30 * time.Second
 	if s.CheckReachable == nil {
@@ -119,17 +130,17 @@ func (s *Service) isReachable(elapsed time.Duration) bool {
 	if err != nil && elapsed >= alarmGracePeriod {
 		text = "this node cannot become active: " + err.Error()
 	}
-	s.setAlarm(alarmUnreachable, text)
+	s.alarms.setAlarm(alarmUnreachable, text)
 	return err == nil
 }
 
 // advance starts further pieces, and publishes the node's progress.
-func (j *join) advance(standing *membership.Standing, now sched.Instant) {
-	s, view, self := j.service, standing.View, standing.Self
+func (j *join) advance(localState *membership.LocalState, now sched.Instant) {
+	s, view, self := j.service, localState.View, localState.Self
 	if j.collectResults(now); !j.checkFit(self, now) {
 		return
 	}
-	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(standing.Ledger.ListKeys(voting.StateCatchingUp)))
+	j.stale = j.stale.Subtract(j.copied).Subtract(self.Reach.Subtract(localState.Ledger.ListKeys(voting.StateCatchingUp)))
 	if j.copied = j.copied.Add(self.Reach.Subtract(j.stale)...); len(view.Retained.Subtract(j.copied)) == 0 && s.Membership.MayActivate() {
 		j.saveCheckpoints(self)
 		_ = s.Membership.Activate(self) // If the record has changed, the join is planned again.
@@ -138,7 +149,7 @@ func (j *join) advance(standing *membership.Standing, now sched.Instant) {
 	missing := j.listMissingKeys(view, now).Subtract(j.stale)
 	cellBytes := j.estimateCellBytes()
 	j.plan.memberCount = view.ActiveCount
-	j.plan.isCenterOnly = now.Sub(standing.LeasedAt) < waveDelay && (len(j.measuring) > 0 || j.plan.hasCenterPiece())
+	j.plan.isCenterOnly = now.Sub(localState.LeasedAt) < waveDelay && (len(j.measuring) > 0 || j.plan.hasCenterPiece())
 	for _, started := range j.plan.startPieces(func(keys record.Range) bool { return missing.Covers(keys) && view.Ring.FindCell(keys).Range == keys }) {
 		s.Runtime.Go(func() { j.copyPiece(view.Ring.FindCell(started.keys), started, cellBytes) })
 	}
@@ -205,7 +216,7 @@ func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
 
 func (j *join) copyPiece(cell placement.Cell, started piece, cellBytes int64) {
 	event := pieceDeferred
-	if 2*started.lackingBytes <= started.bytes || !j.service.tryDeferCell(cell, cellBytes) {
+	if 2*started.lackingBytes <= started.bytes || !j.service.deferrals.tryDeferCell(cell, cellBytes) {
 		event = j.service.comparisons.copyCell(cell)
 	}
 	j.reportResult(started, event)
@@ -282,19 +293,20 @@ func (j *join) takeOver(self *identity.Member, reach record.RangeSet) bool {
 }
 
 // measureCell returns the count and size of the records in cell according to up to 3 members, or zero and pieceUnanswered.
-func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.Summary, pieceEvent) {
+func (s *Joiner) measureCell(view *membership.View, cell placement.Cell) (wire.Summary, pieceEvent) {
 	members, _ := s.rankMembers(view.GetMembers(cell.Group))
 	members = members[:min(len(members), quorum.Intersecting)]
-	results, query := sched.NewQueue[summaryResult](s.Runtime), wire.SummaryQuery{Range: cell.Range}
+	results, query := sched.NewQueue[summary.Result](s.Runtime), wire.SummaryQuery{Range: cell.Range}
 	for _, member := range members {
-		s.summaries.request(member, query, results.Push)
+		s.summaries.Request(member, query, results.Push)
 	}
 	var answers []wire.Summary
 	size, isDecided, event, timeout := wire.Summary{}, false, pieceUnanswered, sched.Forever
 	minAnswerCount := 1
 	if len(members) < quorum.Intersecting { // So short a group may never answer, and the copy then relies on the nearby members.
 		event = pieceMeasured
-	} else if s.Network.StandardCapacityBytes == 0 { // The sizes decide whether the node joins, which no single member may.
+	} else if s.Network.StandardCapacityBytes == 0 && len(cell.Group) > quorum.Intersecting {
+		// The sizes decide whether the node joins, which no single member may. But a group of 3 cannot evict 2 lost members.
 		minAnswerCount = 2
 	}
 	for receivedCount, resendCount := 0, 0; receivedCount < len(members)+resendCount && !isDecided; receivedCount++ {
@@ -302,20 +314,20 @@ func (s *Service) measureCell(view *membership.View, cell placement.Cell) (wire.
 		if !ok {
 			break
 		}
-		if result.answer != nil && !result.answer.IsDeferred {
-			answers = append(answers, wire.Summary{Count: max(result.answer.Parts[0].Count, 0), Bytes: max(result.answer.Parts[0].Bytes, 0)})
+		if result.Answer != nil && !result.Answer.IsDeferred {
+			answers = append(answers, wire.Summary{Count: max(result.Answer.Parts[0].Count, 0), Bytes: max(result.Answer.Parts[0].Bytes, 0)})
 			if len(answers) >= minAnswerCount {
 				size, isDecided = selectSize(answers)
-				event, timeout = pieceMeasured, stragglerDelay
+				event, timeout = pieceMeasured, summary.StragglerDelay
 			}
 		}
 		// A member may not have heard of this node yet. Without a size, a piece of any size would be one step.
-		if result.reply.GetStatus() == wire.StatusUnknownPeer && resendCount < 2*quorum.Intersecting {
+		if result.Reply.GetStatus() == wire.StatusUnknownPeer && resendCount < 2*quorum.Intersecting {
 			resendCount++
 			delay := time.Duration(resendCount) * firstSyncRetryDelay
 			s.Runtime.Go(func() {
 				sched.Sleep(s.Runtime, delay)
-				s.summaries.request(result.reply.Peer, query, results.Push)
+				s.summaries.Request(result.Reply.Peer, query, results.Push)
 			})
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
 // selectSize returns the size of a cell that one false answer cannot inflate: the median of 3, or the smaller of 2.
@@ -57,7 +56,7 @@ func (j *join) checkFit(self *identity.Member, now sched.Instant) bool {
 			humanize.Bytes(uint64(s.CapacityBytes)), humanize.Bytes(uint64(shareBytes)))
 		j.restartAt = now.Add(s.Network.LeaseDuration()) // Further newcomers make the share smaller.
 	}
-	s.setAlarm(alarmTooSmall, text)
+	s.alarms.setAlarm(alarmTooSmall, text)
 	return text == ""
 }
 
@@ -72,14 +71,4 @@ func (j *join) mayJoinFull() bool {
 		return totalBytes
 	}
 	return len(j.future.Subtract(j.copied).Subtract(j.measured)) == 0 && countBytes(j.view.Retained) >= j.measuredBytes-countBytes(j.measured)
-}
-
-// isJoinBlocked reports whether the node is joining, and is too small, full or unreachable for that.
-func (s *Service) isJoinBlocked(standing *membership.Standing) bool {
-	if standing.Self.GetState() != identity.StateJoining {
-		return false
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.IsTooSmall || s.alarms[alarmTooSmall]+s.alarms[alarmFull]+s.alarms[alarmUnreachable] != ""
 }

@@ -40,7 +40,7 @@ func (j *join) pollForShortcuts(view *membership.View, now sched.Instant) {
 	}
 	if len(j.future.Subtract(j.copied)) == 0 {
 		for future := range view.GetFutureRing().SplitCells(view.Retained.Subtract(j.copied)) {
-			pollCells(record.RangeSet{future.Range}, pieceDeferred, s.tryDeferCell)
+			pollCells(record.RangeSet{future.Range}, pieceDeferred, s.deferrals.tryDeferCell)
 		}
 	}
 }
@@ -51,7 +51,7 @@ func (j *join) estimateCellBytes() int64 {
 }
 
 // mayDisplaceHolder reports whether cell can do without the copies of the member that this joining node displaces.
-func (s *Service) mayDisplaceHolder(cell placement.Cell, cellBytes int64) bool {
-	_, _, answer := s.pollDisplaced(cell, cellBytes)
+func (s *Joiner) mayDisplaceHolder(cell placement.Cell, cellBytes int64) bool {
+	_, _, answer := s.deferrals.pollDisplaced(cell, cellBytes)
 	return answer != nil
 }

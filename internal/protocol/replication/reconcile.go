@@ -15,22 +15,18 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
-)
-
-const (
-	summaryTimeout = 20 * time.Second
-	// stragglerDelay bounds the wait for members that respond to pings but send no summary, once the outcome does not depend on them.
-	stragglerDelay = 500 * time.Millisecond
 )
 
 // comparison is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
 type comparison struct {
 	service *comparisonService
-	// standing is from before the first request.
-	standing *membership.Standing
-	cell     placement.Cell
-	groupID  placement.GroupID
+	// localState is from before the first request.
+	localState *membership.LocalState
+	cell       placement.Cell
+	groupID    placement.GroupID
 	// matchedView is the latest view in which cell was found to have its group.
 	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
@@ -70,14 +66,14 @@ type sourceAnswer struct {
 
 // newComparison returns nil if cell no longer has its group, or the node has no lease.
 func (s *comparisonService) newComparison(cell placement.Cell, class transport.Class) *comparison {
-	standing, report := s.buildReport(cell.Range)
+	localState, report := s.buildReport(cell.Range)
 	groupID := cell.Group.ComputeID()
-	if _, isSameGroup := standing.MatchGroup(cell.Range, groupID); !isSameGroup || !standing.HasLease(s.Runtime.Now()) {
+	if _, isSameGroup := localState.MatchGroup(cell.Range, groupID); !isSameGroup || !localState.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &comparison{service: s, standing: standing, cell: cell, groupID: groupID, matchedView: standing.View, ownReport: report}
+	c := &comparison{service: s, localState: localState, cell: cell, groupID: groupID, matchedView: localState.View, ownReport: report}
 	c.denied, c.unreadable = map[*identity.Member][]record.Key{}, map[*identity.Member][]record.Key{}
-	c.fetcher = s.newFetcher(class, cell.Range, c.listUnasked(standing.GetMembers(cell.Group)))
+	c.fetcher = s.intake.newFetcher(class, cell.Range, c.listUnasked(localState.GetMembers(cell.Group)))
 	return c
 }
 
@@ -87,7 +83,7 @@ func (s *comparisonService) compareCell(cell placement.Cell, sample []*identity.
 	if s.isBlockedBySpace(cell) {
 		return false
 	}
-	defer s.admission.admitComparison(s.Membership.GetStanding().Ledger.GetState(cell.Range))()
+	defer s.admission.admitComparison(s.Membership.GetLocalState().Ledger.GetState(cell.Range))()
 	c := s.newComparison(cell, transport.ClassRepair)
 	if c == nil {
 		return false
@@ -100,7 +96,7 @@ func (s *comparisonService) compareCell(cell placement.Cell, sample []*identity.
 	} else if isComplete {
 		c.noteAgreement(sample != nil)
 	}
-	return isComplete && !s.ListShortKeys().Overlaps(cell.Range)
+	return isComplete && !s.shortage.listKeys().Overlaps(cell.Range)
 }
 
 // copyCell fetches a cell that the node is about to take over, and returns pieceCopied, pieceFull or pieceFailed. Any number of calls may run at a time.
@@ -131,7 +127,7 @@ func (s *comparisonService) copyCell(cell placement.Cell) pieceEvent {
 
 // run asks the group first, then the former holders, every nearby member and the distant ones, until the verdict is complete.
 func (c *comparison) run() voting.Outcome {
-	verdict := c.askMembers(c.standing.GetMembers(c.cell.Group), c.mayPostpone)
+	verdict := c.askMembers(c.localState.GetMembers(c.cell.Group), c.mayPostpone)
 	if len(c.postponed) > 0 {
 		if c.coverSavedRecords() {
 			return c.finishWithoutVerdict()
@@ -140,13 +136,13 @@ func (c *comparison) run() voting.Outcome {
 		c.adoptable = verdict.FormerHolders
 	}
 	for verdict.Outcome != voting.OutcomeComplete && c.isGroupCurrent() && c.fetcher.isRetained() {
-		members := c.listUnasked(c.standing.GetMembers(verdict.Silent))
+		members := c.listUnasked(c.localState.GetMembers(verdict.Silent))
 		// The nearby members cannot replace a silent or evicted holder, and the comparison after the take-over fetches their records.
 		isCopyFinished := c.isCopy && verdict.Outcome != voting.OutcomeFailed && len(verdict.Silent)+len(verdict.Evicted) > 0
 		if len(members) == 0 && (c.hasAskedNearby || isCopyFinished || verdict.HasTooManySilentHolders()) {
 			break
 		} else if len(members) == 0 {
-			members, c.hasAskedNearby = slices.Concat(c.standing.ListNearby(c.cell.Range.First, nil), c.standing.ListNearby(c.cell.Range.Last, nil)), true
+			members, c.hasAskedNearby = slices.Concat(c.localState.ListNearby(c.cell.Range.First, nil), c.localState.ListNearby(c.cell.Range.Last, nil)), true
 			c.distant = c.listDistant(members)
 		}
 		verdict = c.askMembers(members, nil)
@@ -168,14 +164,14 @@ func (c *comparison) isNearbyCovered() bool {
 // askForOmittedEvictions replaces each answer whose nearby evictions did not fit into a shared request.
 func (c *comparison) askForOmittedEvictions() {
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1, NeedsEveryEviction: true}
-	results := sched.NewQueue[summaryResult](c.service.Runtime)
+	results := sched.NewQueue[summary.Result](c.service.Runtime)
 	for index, earlier := range c.answers {
 		if !earlier.answer.Report.Nearby.IsOmitted {
 			continue
 		}
-		c.service.summaries.requestImmediately(earlier.member, query, results.Push)
+		c.service.summaries.RequestImmediately(earlier.member, query, results.Push)
 		result, _ := results.Pop(sched.Forever)
-		replacement := sourceAnswer{earlier.member, result.answer}
+		replacement := sourceAnswer{earlier.member, result.Answer}
 		if !c.trySource(replacement) {
 			break
 		}
@@ -185,7 +181,7 @@ func (c *comparison) askForOmittedEvictions() {
 
 // listDistant returns the unasked members other than nearby that can have been in the group of the cell.
 func (c *comparison) listDistant(nearby []*identity.Member) []*identity.Member {
-	candidates := slices.Concat(c.standing.ListDistant(c.cell.Range.First), c.standing.ListDistant(c.cell.Range.Last))
+	candidates := slices.Concat(c.localState.ListDistant(c.cell.Range.First), c.localState.ListDistant(c.cell.Range.Last))
 	return c.listUnasked(slices.DeleteFunc(candidates, func(member *identity.Member) bool { return slices.Contains(nearby, member) }))
 }
 
@@ -205,7 +201,7 @@ func (c *comparison) askDistantMembers() voting.Verdict {
 
 // isGroupCurrent is false once the cell has another group. Members that know it do not count, so a retry in the new view is faster than a wait.
 func (c *comparison) isGroupCurrent() bool {
-	if view := c.service.Membership.GetStanding().View; view != c.matchedView {
+	if view := c.service.Membership.GetLocalState().View; view != c.matchedView {
 		if _, isSameGroup := view.MatchGroup(c.cell.Range, c.groupID); !isSameGroup {
 			return false
 		}
@@ -218,7 +214,7 @@ func (c *comparison) isGroupCurrent() bool {
 func (c *comparison) listUnasked(candidates []*identity.Member) []*identity.Member {
 	members := make([]*identity.Member, 0, len(candidates))
 	for _, member := range candidates {
-		if member.Position() != c.standing.Self.Position() && !slices.Contains(c.asked, member) && !slices.Contains(members, member) {
+		if member.Position() != c.localState.Self.Position() && !slices.Contains(c.asked, member) && !slices.Contains(members, member) {
 			members = append(members, member)
 		}
 	}
@@ -232,18 +228,18 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 	results := sched.NewQueue[sourceAnswer](s.Runtime)
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1}
 	probeGroup := s.newGroupProbe()
-	deliver := func(result summaryResult) {
-		if result.answer != nil && !result.answer.IsDeferred {
-			c.fetcher.observeReply(result.reply)
+	deliver := func(result summary.Result) {
+		if result.Answer != nil && !result.Answer.IsDeferred {
+			c.fetcher.observeReply(result.Reply)
 		}
-		probeGroup(result.answer)
-		results.Push(sourceAnswer{result.reply.Peer, result.answer})
+		probeGroup(result.Answer)
+		results.Push(sourceAnswer{result.Reply.Peer, result.Answer})
 	}
 	var pending []*identity.Member
 	sendQueries := func(candidates []*identity.Member) {
 		unasked := c.listUnasked(candidates)
 		for _, member := range unasked {
-			s.summaries.request(member, query, deliver)
+			s.summaries.Request(member, query, deliver)
 		}
 		c.asked, pending = append(c.asked, unasked...), append(pending, unasked...)
 	}
@@ -268,9 +264,9 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 			timeout = s.getSampleTimeout()
 		}
 		// A silent member must not delay a repair that the postponed ones can complete.
-		isCoverDue := mayPostpone != nil && timeout > stragglerDelay && len(c.postponed) > 0 && c.needsVerdict()
+		isCoverDue := mayPostpone != nil && timeout > summary.StragglerDelay && len(c.postponed) > 0 && c.needsVerdict()
 		if isCoverDue {
-			timeout = stragglerDelay
+			timeout = summary.StragglerDelay
 		}
 		result, ok := results.Pop(timeout)
 		if isSampleDue && (!ok || c.needsWholeGroup(result.answer) || c.mayPostpone(result)) {
@@ -320,25 +316,16 @@ func (c *comparison) trySource(result sourceAnswer) bool {
 // getReplyTimeout returns how long the replies of pending are worth waiting for.
 func (c *comparison) getReplyTimeout(outcome voting.Outcome, pending []*identity.Member) time.Duration {
 	// An incomplete comparison is enough for receipts, so only its repetition waits for slow members.
-	isDecided := outcome == voting.OutcomeComplete || outcome == voting.OutcomeIncomplete && !c.standing.Ledger.GetState(c.cell.Range).IsCompared()
+	isDecided := outcome == voting.OutcomeComplete || outcome == voting.OutcomeIncomplete && !c.localState.Ledger.GetState(c.cell.Range).IsCompared()
 	switch {
 	case len(pending) == 0 || c.isCopy && outcome == voting.OutcomeComplete || !isDecided && !c.isGroupCurrent():
 		return 0
 	case !isDecided:
-		return summaryTimeout
-	case c.service.countResponsive(pending) == 0:
+		return summary.Timeout
+	case c.service.Client.CountResponsive(pending) == 0:
 		return 0
 	}
-	return stragglerDelay
-}
-
-func (c *Config) countResponsive(members []*identity.Member) (count int) {
-	for _, member := range members {
-		if !c.Client.GetHealth(member).IsStalled {
-			count++
-		}
-	}
-	return count
+	return summary.StragglerDelay
 }
 
 // evaluateOutcome returns the outcome so far, without the cost of a verdict while the sources are too few.
@@ -352,13 +339,13 @@ func (c *comparison) evaluateOutcome() voting.Outcome {
 // evaluate returns the verdict on the sources so far.
 func (c *comparison) evaluate() voting.Verdict {
 	verdict := c.buildSurvey().Evaluate()
-	verdict.AddUnanswered(c.standing.Unanswered)
+	verdict.AddUnanswered(c.localState.Unanswered)
 	return verdict
 }
 
 func (c *comparison) buildSurvey() *voting.Survey {
 	s := c.service
-	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.standing.Self.Position(), Report: c.ownReport})
+	sources := append(make([]voting.Source, 0, 2*quorum.GroupSize), voting.Source{Position: c.localState.Self.Position(), Report: c.ownReport})
 	sources = slices.Grow(sources, len(c.answers))
 	hasUnreadableCopy := false
 	if s.replacements.hasDamagedCopy(c.cell.Range) {
@@ -367,7 +354,7 @@ func (c *comparison) buildSurvey() *voting.Survey {
 	for _, result := range c.answers {
 		source := voting.Source{Position: result.member.Position(), Report: result.answer.Report}
 		// The source lacks a record that may be saved, and this node does not know that record.
-		if len(result.answer.Unfetchable) >= maxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
+		if len(result.answer.Unfetchable) >= replica.MaxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
 			return !s.Store.Has(key) && !slices.Contains(c.fetcher.unfetched, key)
 		}) || c.hasLostRecord(result.member) {
 			source.Report.MarkLostRecord()
@@ -399,22 +386,22 @@ func (s *comparisonService) hasRecords(keys []record.Key) bool {
 // applyVerdict publishes the result of the comparison.
 func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
-	finished := voting.Comparison{Keys: keys, Epoch: c.standing.Ledger.GetEpoch(), Outcome: verdict.Outcome}
-	finished.IsActive = c.standing.Self.GetState() == identity.StateActive
-	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.standing.Self.Position())
+	finished := voting.Comparison{Keys: keys, Epoch: c.localState.Ledger.GetEpoch(), Outcome: verdict.Outcome}
+	finished.IsActive = c.localState.Self.GetState() == identity.StateActive
+	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.localState.Self.Position())
 	finished.LacksOnlySpace = verdict.Outcome == voting.OutcomeComplete && c.fetcher.isFull
 	if verdict.Outcome == voting.OutcomeIncomplete && !c.isCopy {
 		s.stalls.noteUndecided(c.cell, listAwaited(verdict))
 	}
 	isExhaustive := c.sample == nil && verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped()
-	s.unfetchable.update(keys, c.fetcher.unfetched, isExhaustive, s.Membership.GetStanding().Retained)
+	s.unfetchable.Update(keys, c.fetcher.unfetched, isExhaustive, s.Membership.GetLocalState().Retained)
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed || c.fetcher.isAbandoned.Load() {
 		return voting.OutcomeFailed
 	}
 	// The cell must stop counting as a copy before the ledger shows it as compared.
 	c.updateShortage(verdict.Outcome == voting.OutcomeComplete && !c.isCopy)
 	// Before the confirmation of a take-over, the sources can restart without it, and then save records in the old group.
-	if c.fetcher.isFull || c.standing.Unconfirmed.Overlaps(keys) {
+	if c.fetcher.isFull || c.localState.Unconfirmed.Overlaps(keys) {
 		finished.Outcome = voting.OutcomeIncomplete
 	}
 	if s.catalogRecords(finished) != nil {
@@ -423,7 +410,7 @@ func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	finished.StoreGeneration = s.Store.GetGeneration()
 	var adopted voting.HolderList
 	// A node that is complete already goes on voting absent.
-	isComplete := c.standing.Ledger.GetState(keys) == voting.StateComplete
+	isComplete := c.localState.Ledger.GetState(keys) == voting.StateComplete
 	isUndecided := verdict.Outcome == voting.OutcomeIncomplete && !isComplete
 	// A full node lacks the records of the former holders as an undecided one does, and outlasts the members that name them.
 	if isUndecided || finished.LacksOnlySpace && !isComplete {
@@ -449,19 +436,19 @@ func (c *comparison) updateShortage(isOtherwiseComplete bool) {
 func (c *comparison) updateAlarms(verdict voting.Verdict, isUndecided bool) {
 	s, keys := c.service, c.cell.Range
 	// Silent members answer or are evicted without an operator. After a start, other members may be about to complete the cell.
-	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && s.Runtime.Now().Sub(c.standing.LeasedAt) >= s.Network.LeaseDuration()
+	isOperatorNeeded := isUndecided && len(verdict.Silent) == 0 && s.Runtime.Now().Sub(c.localState.LeasedAt) >= s.Network.LeaseDuration()
 	if isOperatorNeeded && len(verdict.Evicted) > 0 {
-		s.raiseCellAlarm(alarmPossibleLoss, keys, s.describeMissingHolders(keys, verdict.Evicted))
+		s.alarms.raiseCellAlarm(alarmPossibleLoss, keys, s.alarms.describeMissingHolders(keys, verdict.Evicted))
 	} else if isOperatorNeeded && len(verdict.Unreadable) > 0 {
-		s.raiseCellAlarm(alarmPossibleLoss, keys, fmt.Sprintf("possible data loss: member %s cannot read a part of its disk, which may have the only copies of records with keys from %s to %s; "+
+		s.alarms.raiseCellAlarm(alarmPossibleLoss, keys, fmt.Sprintf("possible data loss: member %s cannot read a part of its disk, which may have the only copies of records with keys from %s to %s; "+
 			"a read that finds no copy there is unavailable until that disk is readable or replaced", verdict.Unreadable[0], keys.First, keys.Last))
 	} else if !isUndecided || len(verdict.Evicted)+len(verdict.Unreadable) == 0 {
-		s.clearCellAlarm(alarmPossibleLoss, record.RangeSet{keys})
+		s.alarms.clearCellAlarm(alarmPossibleLoss, record.RangeSet{keys})
 	}
 	if c.fetcher.isFull {
-		s.raiseCellAlarm(alarmFull, keys, "the disk is too full to hold every record of this node's range")
+		s.alarms.raiseCellAlarm(alarmFull, keys, "the disk is too full to hold every record of this node's range")
 	} else {
-		s.clearCellAlarm(alarmFull, record.RangeSet{keys})
+		s.alarms.clearCellAlarm(alarmFull, record.RangeSet{keys})
 	}
 }
 

@@ -22,12 +22,12 @@ func (c *comparison) mayPostpone(result sourceAnswer) bool {
 	}
 	remote, local := result.answer.Parts[0], s.summarizeCell(c.cell.Range)
 	size := estimateMissingSize(remote, local)
-	return size > 0 && (remote.Bytes-local.Bytes > s.Store.GetUploadBytes() || !s.hasSpaceFor(size))
+	return size > 0 && (remote.Bytes-local.Bytes > s.Store.GetUploadBytes() || !s.intake.hasSpaceFor(size))
 }
 
 // needsVerdict is false if the node only looks for missed writes.
 func (c *comparison) needsVerdict() bool {
-	return c.ownReport.Disk != voting.DiskComplete || len(c.ownReport.FormerHolders) > 0 || !c.standing.Ledger.IsResolved(c.cell.Range)
+	return c.ownReport.Disk != voting.DiskComplete || len(c.ownReport.FormerHolders) > 0 || !c.localState.Ledger.IsResolved(c.cell.Range)
 }
 
 // postponeMember keeps postponed in ascending order of the members' record counts.
@@ -64,7 +64,7 @@ func (c *comparison) coverSavedRecords() bool {
 
 // finishWithoutVerdict ends a comparison for which coverSavedRecords was true. The ledger stays as it is.
 func (c *comparison) finishWithoutVerdict() voting.Outcome {
-	c.service.unfetchable.update(c.cell.Range, c.fetcher.unfetched, false, c.service.Membership.GetStanding().Retained)
+	c.service.unfetchable.Update(c.cell.Range, c.fetcher.unfetched, false, c.service.Membership.GetLocalState().Retained)
 	if c.fetcher.isDiskFailed || !c.fetcher.isRetained() {
 		return voting.OutcomeFailed
 	}

@@ -69,8 +69,8 @@ type comparisonResult struct {
 // repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so only its ringWindow lets one cell delay another. One task owns it.
 type repairScheduler struct {
 	service *comparisonService
-	// previous is the standing of the last pass.
-	previous *membership.Standing
+	// previous is the local state of the last pass.
+	previous *membership.LocalState
 	results  *sched.Queue[comparisonResult]
 	running  record.RangeSet
 	// window limits a catch-up, and slowWindow the copies and the repeated comparisons of incomplete cells, until wasComplete.
@@ -111,7 +111,7 @@ type repairScheduler struct {
 // runRepair completes the keys that the node has gained, and compares the others on hints and after departures.
 func (s *comparisonService) runRepair() {
 	r := repairScheduler{
-		service: s, previous: s.Membership.GetStanding(), results: sched.NewQueue[comparisonResult](s.Runtime),
+		service: s, previous: s.Membership.GetLocalState(), results: sched.NewQueue[comparisonResult](s.Runtime),
 		firstRetries:    retryQueue{backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()}},
 		completeRetries: retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
 	}
@@ -121,8 +121,8 @@ func (s *comparisonService) runRepair() {
 	for {
 		timeout := sched.Forever
 		r.collectResults()
-		if standing, now := s.Membership.GetStanding(), s.Runtime.Now(); standing.HasLease(now) && !standing.IsAwaitingTestimony {
-			r.runPass(standing, now)
+		if localState, now := s.Membership.GetLocalState(), s.Runtime.Now(); localState.HasLease(now) && !localState.IsAwaitingTestimony {
+			r.runPass(localState, now)
 			timeout = r.findNextPassTime(now).Sub(now)
 		}
 		s.repairSignal.Wait(timeout)
@@ -150,7 +150,7 @@ func (r *repairScheduler) collectResults() {
 // scheduleRetry queues the keys of a failed comparison. After a change of view, they may be in several states.
 func (r *repairScheduler) scheduleRetry(keys record.Range) {
 	s := r.service
-	ledger := &s.Membership.GetStanding().Ledger
+	ledger := &s.Membership.GetLocalState().Ledger
 	switch ledger.GetState(keys) {
 	case voting.StateComplete:
 		r.completeRetries.add(s.Runtime, keys)
@@ -161,7 +161,7 @@ func (r *repairScheduler) scheduleRetry(keys record.Range) {
 		r.firstRetries.add(s.Runtime, keys)
 	}
 	// Those two queues only delay keys that are due, which complete ones never are. The periodic check covers them, unless they have lacked space.
-	if short := s.ListShortKeys().Intersect(record.RangeSet{keys}); len(short) > 0 {
+	if short := s.shortage.listKeys().Intersect(record.RangeSet{keys}); len(short) > 0 {
 		if complete := short.Intersect(ledger.ListKeys(voting.StateComplete)); len(complete) > 0 {
 			r.completeRetries.add(s.Runtime, complete...)
 		}
@@ -169,47 +169,47 @@ func (r *repairScheduler) scheduleRetry(keys record.Range) {
 }
 
 // runPass starts the comparisons that are due at now.
-func (r *repairScheduler) runPass(standing *membership.Standing, now sched.Instant) {
-	s, due := r.service, standing.Ledger.ListDueKeys(now)
-	if standing.View != r.previous.View || standing.LeasedAt != r.previous.LeasedAt {
+func (r *repairScheduler) runPass(localState *membership.LocalState, now sched.Instant) {
+	s, due := r.service, localState.Ledger.ListDueKeys(now)
+	if localState.View != r.previous.View || localState.LeasedAt != r.previous.LeasedAt {
 		r.firstRetries.reset()
 		r.undecidedRetries.reset()
-		outside := standing.Retained.Complement()
-		s.clearCellAlarm(alarmPossibleLoss, outside)
-		s.clearCellAlarm(alarmFull, outside)
-		s.shortage.removeObsolete(standing.Retained, now)
+		outside := localState.Retained.Complement()
+		s.alarms.clearCellAlarm(alarmPossibleLoss, outside)
+		s.alarms.clearCellAlarm(alarmFull, outside)
+		s.shortage.removeObsolete(localState.Retained, now)
 	}
 	hinted := s.takeHintedKeys()
 	if len(hinted) > 0 {
 		r.missed.backoff.Reset()
 		s.stalls.resumeCells(hinted)
 	}
-	r.stalled, r.stallCheckAt = s.stalls.listStalled(standing, now)
+	r.stalled, r.stallCheckAt = s.stalls.listStalled(localState, now)
 	r.firstRetries.takeDueKeys(now)
 	r.undecidedRetries.takeDueKeys(now)
 	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
-	due = due.Subtract(waiting).Subtract(r.stalled).Subtract(r.listAwaitingConfirmation(standing, now))
-	incomplete := standing.Ledger.ListKeys(voting.StateIncomplete)
-	due = r.limitRings(standing, due, waiting, now)
-	r.collectRequests(standing, hinted, now)
-	fetching := standing.Ledger.ListKeys(voting.StateFetching)
+	due = due.Subtract(waiting).Subtract(r.stalled).Subtract(r.listAwaitingConfirmation(localState, now))
+	incomplete := localState.Ledger.ListKeys(voting.StateIncomplete)
+	due = r.limitRings(localState, due, waiting, now)
+	r.collectRequests(localState, hinted, now)
+	fetching := localState.Ledger.ListKeys(voting.StateFetching)
 	due = due.Subtract(r.evicted.Intersect(fetching))
 	var unresolved record.RangeSet
 	isPostponed := r.postponeCompleteCells(now)
 	if !isPostponed {
-		unresolved = r.takeUnresolvedKeys(standing)
+		unresolved = r.takeUnresolvedKeys(localState)
 	}
-	due, sampled := due.Add(unresolved...), fetching.Add(unresolved...).Subtract(s.ListShortKeys())
+	due, sampled := due.Add(unresolved...), fetching.Add(unresolved...).Subtract(s.shortage.listKeys())
 	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
 	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt && !isPostponed {
-		due = due.Add(startable.Intersect(standing.Ledger.ListKeys(voting.StateComplete))...)
+		due = due.Add(startable.Intersect(localState.Ledger.ListKeys(voting.StateComplete))...)
 		sampled = sampled.Subtract(startable)
 		r.requested, r.requestedAt = r.requested.Subtract(startable), now.Add(minComparisonInterval)
 	}
-	confirmed := r.unconfirmed.Subtract(standing.Unconfirmed).Subtract(r.running)
+	confirmed := r.unconfirmed.Subtract(localState.Unconfirmed).Subtract(r.running)
 	due, r.unconfirmed = due.Add(confirmed.Intersect(incomplete)...).Subtract(r.running), r.unconfirmed.Subtract(confirmed)
-	r.running, r.previous = r.running.Add(due...), standing
-	r.startComparisons(standing, splitDueKeys(standing.Ring, &standing.Ledger, due), sampled)
+	r.running, r.previous = r.running.Add(due...), localState
+	r.startComparisons(localState, splitDueKeys(localState.Ring, &localState.Ledger, due), sampled)
 	if len(r.running)+len(r.requested)+len(r.completeRetries.keys) == 0 {
 		r.completeRetries.backoff.Reset()
 	}
@@ -226,19 +226,19 @@ func splitDueKeys(ring *placement.Ring, ledger *voting.Ledger, due record.RangeS
 
 // limitRings returns the part of due that may start while the whole network may be starting. A later catch-up, as after a lapse,
 // compares all rings together: two at a time would share few requests, and cost more than the overload that caused the lapse.
-func (r *repairScheduler) limitRings(standing *membership.Standing, due, waiting record.RangeSet, now sched.Instant) record.RangeSet {
-	r.wasComplete = r.wasComplete || !standing.Ledger.IsCatchingUp() && standing.Ledger.IsComplete()
+func (r *repairScheduler) limitRings(localState *membership.LocalState, due, waiting record.RangeSet, now sched.Instant) record.RangeSet {
+	r.wasComplete = r.wasComplete || !localState.Ledger.IsCatchingUp() && localState.Ledger.IsComplete()
 	if r.wasComplete {
 		r.window, r.slowWindow = ringWindow{}, ringWindow{}
 		return due
 	}
-	s, ringCount, slow := r.service, standing.Ring.GetRingCount(), standing.Ledger.ListKeys(voting.StateIncomplete)
+	s, ringCount, slow := r.service, localState.Ring.GetRingCount(), localState.Ledger.ListKeys(voting.StateIncomplete)
 	r.window.roundTrip, r.slowWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
-	if !standing.Ledger.IsCatchingUp() {
+	if !localState.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
 	} else if !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
 		// Incomplete keys vote already, and a copy takes long, so neither keeps a slot from keys that only need a summary.
-		if held := standing.Ledger.ListInterruptedCompleteKeys(); len(held) > 0 {
+		if held := localState.Ledger.ListInterruptedCompleteKeys(); len(held) > 0 {
 			slow = held.Complement()
 		}
 		selected := r.window.selectKeys(now, ringCount, due.Subtract(slow).Subtract(r.running), r.running.Subtract(slow), waiting.Subtract(slow))
@@ -249,11 +249,11 @@ func (r *repairScheduler) limitRings(standing *membership.Standing, due, waiting
 }
 
 // startComparisons starts a task for each of cells. Those within sampled ask a sample of their group first.
-func (r *repairScheduler) startComparisons(standing *membership.Standing, cells []placement.Cell, sampled record.RangeSet) {
+func (r *repairScheduler) startComparisons(localState *membership.LocalState, cells []placement.Cell, sampled record.RangeSet) {
 	s := r.service
-	for index, sample := range s.selectSamples(standing, cells) {
+	for index, sample := range s.selectSamples(localState, cells) {
 		cell := cells[index]
-		if standing.Unconfirmed.Overlaps(cell.Range) {
+		if localState.Unconfirmed.Overlaps(cell.Range) {
 			r.unconfirmed = r.unconfirmed.Add(cell.Range)
 		}
 		if !sampled.Covers(cell.Range) {
@@ -267,15 +267,15 @@ func (r *repairScheduler) startComparisons(standing *membership.Standing, cells 
 }
 
 // takeUnresolvedKeys returns the complete keys of the cells in unresolved that can start now.
-func (r *repairScheduler) takeUnresolvedKeys(standing *membership.Standing) record.RangeSet {
+func (r *repairScheduler) takeUnresolvedKeys(localState *membership.LocalState) record.RangeSet {
 	r.unresolved = r.unresolved.Subtract(r.stalled)
 	startable := r.unresolved.Subtract(r.running)
 	if len(startable) == 0 {
 		return nil
 	}
 	r.unresolved = r.unresolved.Subtract(startable)
-	cells := record.RangeSet(nil).Add(listTouchedCells(standing, startable)...)
-	return cells.Intersect(standing.Ledger.ListKeys(voting.StateComplete)).Subtract(r.stalled)
+	cells := record.RangeSet(nil).Add(listTouchedCells(localState, startable)...)
+	return cells.Intersect(localState.Ledger.ListKeys(voting.StateComplete)).Subtract(r.stalled)
 }
 
 // postponeCompleteCells reports whether the comparisons of complete cells wait for the end of an overload.
@@ -290,8 +290,8 @@ func (r *repairScheduler) postponeCompleteCells(now sched.Instant) bool {
 
 // listAwaitingConfirmation returns the gained keys while a take-over is being confirmed. Their comparisons would delay that, and with it writes,
 // and would fail at the members that lack the new view.
-func (r *repairScheduler) listAwaitingConfirmation(standing *membership.Standing, now sched.Instant) record.RangeSet {
-	if len(standing.Unconfirmed) == 0 {
+func (r *repairScheduler) listAwaitingConfirmation(localState *membership.LocalState, now sched.Instant) record.RangeSet {
+	if len(localState.Unconfirmed) == 0 {
 		r.confirmationDueAt = 0
 	} else if r.confirmationDueAt == 0 {
 		r.confirmationDueAt = now.Add(maxConfirmationWait - 5*r.service.Client.GetBaseRoundTrip())
@@ -299,33 +299,33 @@ func (r *repairScheduler) listAwaitingConfirmation(standing *membership.Standing
 	if now >= r.confirmationDueAt {
 		return nil
 	}
-	return standing.Ledger.ListKeys(voting.StateFetching)
+	return localState.Ledger.ListKeys(voting.StateFetching)
 }
 
 // collectRequests adds the cells that have a reason for another comparison to requested, or to unresolved if that is a former holder.
-func (r *repairScheduler) collectRequests(standing *membership.Standing, hinted record.RangeSet, now sched.Instant) {
+func (r *repairScheduler) collectRequests(localState *membership.LocalState, hinted record.RangeSet, now sched.Instant) {
 	s, requested := r.service, slices.Clone(r.completeRetries.takeDueKeys(now).Subtract(r.stalled))
 	displaced := r.displaced.takeDueKeys(now)
 	if hinted = hinted.Add(r.missed.takeDueKeys(now)...); len(hinted) > 0 {
 		requested = append(requested, hinted...)
-		for part := range standing.Ring.SplitCells(hinted.Intersect(standing.Ledger.ListDeferredKeys())) {
+		for part := range localState.Ring.SplitCells(hinted.Intersect(localState.Ledger.ListDeferredKeys())) {
 			r.startMissedWrites(part)
 		}
 	}
 	isResolveDue, hasFormerHolder := r.resolveAt != 0 && now >= r.resolveAt, false
-	for holder := range standing.Ledger.WalkFormerHolders() {
-		if !slices.ContainsFunc(holder.Keys, standing.Responsibility.Overlaps) {
+	for holder := range localState.Ledger.WalkFormerHolders() {
+		if !slices.ContainsFunc(holder.Keys, localState.Responsibility.Overlaps) {
 			continue
 		}
 		hasFormerHolder = true
 		r.unresolved = r.unresolved.Add(displaced.Intersect(holder.Keys)...)
-		if isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(standing.GetMember(holder.Position)) {
+		if isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(localState.GetMember(holder.Position)) {
 			if len(r.departed) == 0 {
-				maxDelay := min(time.Duration(standing.ActiveCount+1)*departureDelayPerMember, maxDepartureDelay)
+				maxDelay := min(time.Duration(localState.ActiveCount+1)*departureDelayPerMember, maxDepartureDelay)
 				r.departedDueAt = now.Add(maxDelay - time.Duration(sched.DrawInt(s.Runtime, int(maxDelay/2))))
 			}
 			r.departed = r.departed.Add(holder.Keys...)
-			if standing.GetMember(holder.Position) == nil {
+			if localState.GetMember(holder.Position) == nil {
 				r.evicted = r.evicted.Add(holder.Keys...)
 			}
 		} else if isResolveDue {
@@ -342,7 +342,7 @@ func (r *repairScheduler) collectRequests(standing *membership.Standing, hinted 
 	} else if r.resolveAt == 0 {
 		r.resolveAt = now.Add(sched.AddJitter(s.Runtime, s.Network.LeaseDuration()))
 	}
-	r.requested = r.requested.Add(listTouchedCells(standing, record.RangeSet(nil).Add(requested...))...)
+	r.requested = r.requested.Add(listTouchedCells(localState, record.RangeSet(nil).Add(requested...))...)
 }
 
 // startMissedWrites fetches a hinted key of a deferred cell. A hint that names more than single keys needs the whole cell.

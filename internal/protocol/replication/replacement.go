@@ -9,8 +9,19 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
 )
+
+// Replacer finds damaged copies, and replaces them from the network.
+type Replacer struct {
+	*Config
+	intake       *Intake
+	summaries    *summary.Batcher
+	reader       *coordinator.Reader
+	replacements *replacementTable
+}
 
 // replacementTable has the state of each damaged copy that awaits its replacement. The zero value is empty.
 type replacementTable struct {
@@ -85,12 +96,12 @@ func containsAnyKey(keys record.Range, ascending []record.Key) bool {
 }
 
 // ListUnreplacedCells returns the node's cells with a damaged copy whose replacement does not fit. The node is no copy of those.
-func (s *Service) ListUnreplacedCells() (cells record.RangeSet) {
+func (s *Replacer) ListUnreplacedCells() (cells record.RangeSet) {
 	if !s.replacements.hasUnreplacedCopy(record.FullRange) {
 		return nil
 	}
-	standing := s.Membership.GetStanding()
-	for cell := range standing.Ring.SplitCells(standing.Retained) {
+	localState := s.Membership.GetLocalState()
+	for cell := range localState.Ring.SplitCells(localState.Retained) {
 		if s.replacements.hasUnreplacedCopy(cell.Range) {
 			cells = record.AppendRange(cells, cell.Range)
 		}
@@ -99,7 +110,7 @@ func (s *Service) ListUnreplacedCells() (cells record.RangeSet) {
 }
 
 // replaceDamaged reads good copies of keys from the network. The store keeps the damaged bytes until then.
-func (s *Service) replaceDamaged(keys []record.Key) {
+func (s *Replacer) replaceDamaged(keys []record.Key) {
 	slices.SortFunc(keys, record.Key.Compare)
 	tasks := sched.NewTaskGroup(s.Runtime, concurrentReplacementCount)
 	for _, key := range keys {
@@ -109,17 +120,17 @@ func (s *Service) replaceDamaged(keys []record.Key) {
 }
 
 // replaceCopy downloads nothing that the store could not take. The attempts back off while the copy stays damaged.
-func (s *Service) replaceCopy(key record.Key) {
+func (s *Replacer) replaceCopy(key record.Key) {
 	_, readErr := s.Store.Get(key)
-	entry, isStored := s.findEntry(key)
+	entry, isStored := s.Store.FindEntry(key)
 	if readErr == nil || !isStored { // The read error was transient, or the copy has been pruned.
 		return
 	}
-	hasSpace := s.hasSpaceFor(entry.Size)
+	hasSpace := s.intake.hasSpaceFor(entry.Size)
 	if hasSpace {
-		if data, err := s.ReadForCheck(key); err == nil && s.Store.Has(key) {
+		if data, err := s.reader.ReadForCheck(key); err == nil && s.Store.Has(key) {
 			s.Governor.Pace(qos.ClassRepair, len(data))
-			s.storeRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
+			s.Store.PutRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
 		}
 	}
 	isUnsaved := !store.IsCorruption(readErr) && s.isUnsavedCopyDue(key, s.replacements.getState(key).failingSince)
@@ -128,7 +139,7 @@ func (s *Service) replaceCopy(key record.Key) {
 		state.backoff.First, state.backoff.Max = maintenanceInterval, s.Network.LeaseDuration()
 		state.retryAt, state.failingSince = now.Add(state.backoff.NextDelay()), cmp.Or(state.failingSince, now)
 		state.lacksSpace, state.isUnsaved = !hasSpace, isUnsaved
-		if !store.IsCorruption(readErr) || !s.Membership.GetStanding().HasLease(now) {
+		if !store.IsCorruption(readErr) || !s.Membership.GetLocalState().HasLease(now) {
 			state.corruptSince = 0
 		} else if state.corruptSince == 0 {
 			state.corruptSince = now
@@ -138,28 +149,28 @@ func (s *Service) replaceCopy(key record.Key) {
 
 // ListIrreparable returns the stored copies that a leaver need not wait for, and that have been neither replaced nor pruned:
 // they have had wrong bytes at every read for a departure timeout, or lasting read errors and no saved record.
-func (s *Service) ListIrreparable() []record.Key {
+func (s *Replacer) ListIrreparable() []record.Key {
 	return s.listDamaged(func(state replacementState) bool { return s.isLasting(state.corruptSince) || state.isUnsaved })
 }
 
 // isIrreparable reports whether the copy of key had had wrong bytes for a departure timeout at the latest maintenance.
-func (s *Service) isIrreparable(key record.Key) bool {
+func (s *Replacer) isIrreparable(key record.Key) bool {
 	return s.isLasting(s.replacements.getState(key).corruptSince)
 }
 
-func (s *Service) isLasting(since sched.Instant) bool {
+func (s *Replacer) isLasting(since sched.Instant) bool {
 	return since != 0 && s.Runtime.Now().Sub(since) >= s.Network.DepartureTimeout()
 }
 
 // ListUnreadable returns the stored copies that have awaited their replacement for a departure timeout, and may be intact copies of saved records.
-func (s *Service) ListUnreadable() []record.Key {
+func (s *Replacer) ListUnreadable() []record.Key {
 	return s.listDamaged(func(state replacementState) bool {
 		return state.corruptSince == 0 && !state.isUnsaved && s.isLasting(state.failingSince)
 	})
 }
 
 // listDamaged returns the damaged copies whose states isListed accepts.
-func (s *Service) listDamaged(isListed func(replacementState) bool) []record.Key {
+func (s *Replacer) listDamaged(isListed func(replacementState) bool) []record.Key {
 	damaged := s.Store.ListDamaged(maxDamagedPerRound)
 	s.replacements.mutex.Lock()
 	defer s.replacements.mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -83,7 +84,7 @@ func (w *ringWindow) selectKeys(now sched.Instant, ringCount int, due, running, 
 // have reported that they are complete, so soon that they are not overloaded.
 func (s *comparisonService) newGroupProbe() func(*wire.SummaryAnswer) {
 	var completeCount atomic.Int32
-	deadline := s.Runtime.Now().Add(stragglerDelay)
+	deadline := s.Runtime.Now().Add(summary.StragglerDelay)
 	return func(answer *wire.SummaryAnswer) {
 		if answer != nil && answer.Report.Disk == voting.DiskComplete && completeCount.Add(1) == quorum.Intersecting &&
 			s.Runtime.Now() < deadline && !s.hasFoundRunningGroup.Swap(true) {

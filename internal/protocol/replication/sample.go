@@ -8,7 +8,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -20,11 +22,11 @@ const sampleCongestionFactor = 8
 
 // selectSamples returns the members to ask first about each of cells, or nil for a cell that needs its whole group.
 // It prefers the members that are in most of the cells, because all queries for one member share a request.
-func (s *comparisonService) selectSamples(standing *membership.Standing, cells []placement.Cell) [][]*identity.Member {
+func (s *comparisonService) selectSamples(localState *membership.LocalState, cells []placement.Cell) [][]*identity.Member {
 	samples, cellCounts := make([][]*identity.Member, len(cells)), map[*identity.Member]int{}
 	for index, cell := range cells {
-		entrants := standing.Ledger.ListEntrants(cell.Range)
-		for _, member := range standing.GetMembers(standing.Ring.ListFollowers(cell.Range.First, standing.Self.Position())) {
+		entrants := localState.Ledger.ListEntrants(cell.Range)
+		for _, member := range localState.GetMembers(localState.Ring.ListFollowers(cell.Range.First, localState.Self.Position())) {
 			if !slices.Contains(entrants, member.Position()) && !s.Client.GetHealth(member).IsStalled {
 				samples[index] = append(samples[index], member)
 				cellCounts[member]++
@@ -33,7 +35,7 @@ func (s *comparisonService) selectSamples(standing *membership.Standing, cells [
 	}
 	for index, candidates := range samples {
 		size := voting.SampleSize
-		if standing.Ledger.GetState(cells[index].Range) == voting.StateComplete {
+		if localState.Ledger.GetState(cells[index].Range) == voting.StateComplete {
 			size-- // The node itself counts.
 		}
 		slices.SortStableFunc(candidates, func(a, b *identity.Member) int { return cmp.Compare(cellCounts[b], cellCounts[a]) })
@@ -47,8 +49,8 @@ func (s *comparisonService) selectSamples(standing *membership.Standing, cells [
 
 // getSampleTimeout returns how long a comparison waits for a reply of its sample before it asks the whole group.
 func (s *comparisonService) getSampleTimeout() time.Duration {
-	delay := stragglerDelay + dialRoundTripCount*s.Client.GetBaseRoundTrip() + sampleCongestionFactor*s.Client.GetCongestion()
-	return min(delay, summaryTimeout)
+	delay := summary.StragglerDelay + coordinator.DialRoundTripCount*s.Client.GetBaseRoundTrip() + sampleCongestionFactor*s.Client.GetCongestion()
+	return min(delay, summary.Timeout)
 }
 
 // needsWholeGroup reports whether answer, which may be nil, cannot count towards a complete sample,

@@ -100,9 +100,9 @@ func (s *spaceShortage) setListing(keys record.Range, listing cellListing) {
 }
 
 // claimListing reports whether the node may list keys although the mean missing record does not fit. Only a list shows the smaller ones.
-func (s *Service) claimListing(keys record.Range, fingerprint wire.Fingerprint) bool {
+func (s *comparisonService) claimListing(keys record.Range, fingerprint wire.Fingerprint) bool {
 	listing, now := s.shortage.getListing(keys), s.Runtime.Now()
-	if !s.hasSpaceFor(1) || !listing.isDue(now, fingerprint, s.hasSpaceFor) {
+	if !s.intake.hasSpaceFor(1) || !listing.isDue(now, fingerprint, s.intake.hasSpaceFor) {
 		return false
 	}
 	listing.nextAt = now.Add(s.Network.Scale(fullListingInterval))
@@ -111,9 +111,9 @@ func (s *Service) claimListing(keys record.Range, fingerprint wire.Fingerprint) 
 }
 
 // finishListing records that the summary with fingerprint has no missing record below missingSize.
-func (s *Service) finishListing(keys record.Range, fingerprint wire.Fingerprint, missingSize uint32) {
+func (s *comparisonService) finishListing(keys record.Range, fingerprint wire.Fingerprint, missingSize uint32) {
 	listing := s.shortage.getListing(keys)
-	if len(listing.fingerprints) > 0 && s.hasSpaceFor(listing.missingSize) {
+	if len(listing.fingerprints) > 0 && s.intake.hasSpaceFor(listing.missingSize) {
 		listing.fingerprints = nil
 	}
 	if len(listing.fingerprints) == 0 || missingSize < listing.missingSize {
@@ -134,41 +134,11 @@ func (s *spaceShortage) removeObsolete(retained record.RangeSet, now sched.Insta
 	maps.DeleteFunc(s.blocked, func(keys record.Range, cell blockedCell) bool { return now >= cell.retryAt || !retained.Covers(keys) })
 }
 
-// ListShortKeys returns the cells in which the node may lack records because it had no space for them.
-func (s *Service) ListShortKeys() record.RangeSet { return s.shortage.listKeys() }
-
-// noteRefusedWrite has the cell of key compared. Only that shows whether the others have saved the record. It never blocks.
-func (s *Service) noteRefusedWrite(key record.Key) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.refusedKeys) == 0 {
-		s.missedWriteSignal.Notify()
-	}
-	s.refusedKeys = addHintedKeys(s.refusedKeys, []record.Range{record.Span(key)}, s.Network.GetRingCount(), maxHintedRangeCount)
-}
-
-// compareRefusedWrites requests the comparison of the writes that were refused since the last call, and returns their keys.
-// It repeats that of previous, its last result, which the other members may not have stored in time.
-func (s *Service) compareRefusedWrites(previous record.RangeSet) (refused record.RangeSet) {
-	s.mutex.Lock()
-	refused, s.refusedKeys = s.refusedKeys, nil
-	s.mutex.Unlock()
-	if keys := refused.Add(previous...); len(keys) > 0 {
-		s.comparisons.requestComparison(keys)
-	}
-	return refused
-}
-
-// hasSpaceFor reports whether a repair could store a record of size bytes. A failed disk has no space. It may write to the disk.
-func (s *Service) hasSpaceFor(size uint32) bool {
-	return s.retryRefusedRecords() == wire.StatusOK && s.fitsQuota([]record.Entry{{Size: size}})
-}
-
 // isBlockedBySpace reports whether a comparison of cell would only find again that its missing records do not fit.
-func (s *Service) isBlockedBySpace(cell placement.Cell) bool {
+func (s *comparisonService) isBlockedBySpace(cell placement.Cell) bool {
 	blocked := s.shortage.getBlockedCell(cell.Range)
 	return s.Runtime.Now() < blocked.retryAt && blocked.group == cell.Group.ComputeID() &&
-		s.Membership.GetStanding().Ledger.GetState(cell.Range).IsCompared() && !s.hasSpaceFor(blocked.size)
+		s.Membership.GetLocalState().Ledger.GetState(cell.Range).IsCompared() && !s.intake.hasSpaceFor(blocked.size)
 }
 
 // estimateMissingSize returns the mean size of the records that remote has in excess of local, or zero if it has no excess.

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/repairpolicy"
 )
 
@@ -50,7 +51,7 @@ func (t *silenceTracker) removeEnded(now sched.Instant, isPresent func(placement
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.silences, func(position placement.Position, known silence) bool {
-		if now.Sub(known.latestAt) > t.departureTimeout+summaryTimeout {
+		if now.Sub(known.latestAt) > t.departureTimeout+summary.Timeout {
 			return true
 		}
 		isEvicted := !isPresent(position)

@@ -51,7 +51,7 @@ func (c *comparison) acquireSlot(remote, local wire.Summary) (release func()) {
 		rank = rankCopy
 	case holderCount < quorum.Proof:
 		pool, rank = slots.urgent, holderCount
-	case c.standing.Ledger.GetState(c.cell.Range) == voting.StateCatchingUp:
+	case c.localState.Ledger.GetState(c.cell.Range) == voting.StateCatchingUp:
 		pool, rank = slots.urgent, rankCatchUp
 	}
 	if remote.Count-local.Count <= listThreshold {
@@ -67,11 +67,11 @@ func (c *comparison) acquireSlot(remote, local wire.Summary) (release func()) {
 func (c *comparison) estimateHolderCount() int {
 	departedCount := 0
 	for _, named := range c.ownReport.FormerHolders {
-		if c.standing.GetMember(named.Tenure.Position) == nil {
+		if c.localState.GetMember(named.Tenure.Position) == nil {
 			departedCount++
 		}
 	}
-	return c.service.countResponsive(c.fetcher.sources) - max(departedCount-1, 0)
+	return c.service.Client.CountResponsive(c.fetcher.sources) - max(departedCount-1, 0)
 }
 
 // slotPool is a semaphore that serves the waiter with the lowest rank first, and equal ranks in order of arrival.

@@ -75,8 +75,8 @@ func (s *stallTracker) noteUndecided(cell placement.Cell, positions []placement.
 		return
 	}
 	now, timeout := s.Runtime.Now(), s.Network.DepartureTimeout()
-	next := undecidedCell{group: cell.Group.ComputeID(), leasedAt: s.Membership.GetStanding().LeasedAt, since: now}
-	next.isLossAccepted = s.Membership.GetStanding().GetLostKeys().Covers(cell.Range)
+	next := undecidedCell{group: cell.Group.ComputeID(), leasedAt: s.Membership.GetLocalState().LeasedAt, since: now}
+	next.isLossAccepted = s.Membership.GetLocalState().GetLostKeys().Covers(cell.Range)
 	slices.SortFunc(positions, placement.Position.Compare)
 	for _, position := range slices.Compact(positions) {
 		next.awaited = append(next.awaited, s.describeAwaited(position))
@@ -98,18 +98,18 @@ func (s *stallTracker) noteUndecided(cell placement.Cell, positions []placement.
 }
 
 // listStalled returns the keys whose comparison can wait, because nothing that kept the last one undecided has changed.
-// Unless the standing changes, they stay so until checkAt, which is zero if there are none.
-func (s *stallTracker) listStalled(standing *membership.Standing, now sched.Instant) (stalled record.RangeSet, checkAt sched.Instant) {
+// Unless the local state changes, they stay so until checkAt, which is zero if there are none.
+func (s *stallTracker) listStalled(localState *membership.LocalState, now sched.Instant) (stalled record.RangeSet, checkAt sched.Instant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasChanged := func(awaited awaitedMember) bool { return awaited != s.describeAwaited(awaited.position) }
 	var cells []record.Range
 	for keys, last := range s.cells {
-		if now >= last.retryAt || last.leasedAt != standing.LeasedAt || !standing.Ledger.GetState(keys).IsCompared() {
+		if now >= last.retryAt || last.leasedAt != localState.LeasedAt || !localState.Ledger.GetState(keys).IsCompared() {
 			continue
 		}
-		_, isSameGroup := standing.MatchGroup(keys, last.group)
-		if !isSameGroup || last.isLossAccepted != standing.GetLostKeys().Covers(keys) || slices.ContainsFunc(last.awaited, hasChanged) {
+		_, isSameGroup := localState.MatchGroup(keys, last.group)
+		if !isSameGroup || last.isLossAccepted != localState.GetLostKeys().Covers(keys) || slices.ContainsFunc(last.awaited, hasChanged) {
 			continue
 		}
 		cells, checkAt = append(cells, keys), min(cmp.Or(checkAt, last.retryAt), last.retryAt)

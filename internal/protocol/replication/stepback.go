@@ -7,19 +7,20 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 // tryStepBack polls the node's groups and successors, and steps back to joining if voting.MayStepBack allows it.
-func (s *Service) tryStepBack(view *membership.View) {
+func (s *maintainer) tryStepBack(view *membership.View) {
 	startedAt, self := s.Runtime.Now(), view.Self.Position()
 	if !voting.MayStepBack(self, s.pollStepBackCells(view)) || !s.Membership.ReserveStepBack() {
 		return
 	}
-	standing, now := s.Membership.GetStanding(), s.Runtime.Now()
-	if now.Sub(startedAt) >= s.Network.DepartureTimeout() || !standing.HasLease(now) || standing.LeasedAt > startedAt ||
-		!standing.Ledger.IsCatchingUp() || !standing.Ring.HasFullGroups(self) {
+	localState, now := s.Membership.GetLocalState(), s.Runtime.Now()
+	if now.Sub(startedAt) >= s.Network.DepartureTimeout() || !localState.HasLease(now) || localState.LeasedAt > startedAt ||
+		!localState.Ledger.IsCatchingUp() || !localState.Ring.HasFullGroups(self) {
 		return
 	}
 	if err := s.Membership.ApplyEvent(view.Self, lifecycle.EventStepBack); err != nil {
@@ -28,9 +29,9 @@ func (s *Service) tryStepBack(view *membership.View) {
 }
 
 // pollStepBackCells asks the members that would hold the node's range without it. It takes at most half a departure timeout.
-func (s *Service) pollStepBackCells(view *membership.View) (cells []voting.StepBackCell) {
+func (s *maintainer) pollStepBackCells(view *membership.View) (cells []voting.StepBackCell) {
 	type cellResult struct {
-		summaryResult
+		summary.Result
 		cellIndex   int
 		isSuccessor bool
 	}
@@ -44,7 +45,7 @@ func (s *Service) pollStepBackCells(view *membership.View) (cells []voting.StepB
 			cells, ranges = append(cells, cell), append(ranges, query.Range)
 			for _, member := range view.GetMembers(remaining.Group) {
 				requestCount++
-				s.summaries.request(member, query, func(result summaryResult) {
+				s.summaries.Request(member, query, func(result summary.Result) {
 					results.Push(cellResult{result, cellIndex, !current.Group.Contains(member.Position())})
 				})
 			}
@@ -55,7 +56,7 @@ func (s *Service) pollStepBackCells(view *membership.View) (cells []voting.StepB
 		if !ok {
 			break
 		}
-		if answer, peer, cell := result.answer, result.reply.Peer, &cells[result.cellIndex]; answer != nil && answer.Agrees {
+		if answer, peer, cell := result.Answer, result.Reply.Peer, &cells[result.cellIndex]; answer != nil && answer.Agrees {
 			cell.Bytes = max(cell.Bytes, answer.Parts[0].Bytes)
 			cell.Members = append(cell.Members, voting.StepBackMember{
 				Position: peer.Position(), IsSuccessor: result.isSuccessor, IsCaughtUp: answer.IsCaughtUp, MayVote: answer.MayVote,
@@ -63,12 +64,12 @@ func (s *Service) pollStepBackCells(view *membership.View) (cells []voting.StepB
 			})
 		}
 	}
-	standing := s.Membership.GetStanding()
+	localState := s.Membership.GetLocalState()
 	for cellIndex := range cells {
 		cell := &cells[cellIndex]
-		cell.MayVote = standing.Ledger.GetState(ranges[cellIndex]).MayVote()
+		cell.MayVote = localState.Ledger.GetState(ranges[cellIndex]).MayVote()
 		for index := range cell.Members {
-			member := standing.GetMember(cell.Members[index].Position)
+			member := localState.GetMember(cell.Members[index].Position)
 			cell.Members[index].IsActive = member != nil && member.State == identity.StateActive
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
 )
 
 const (
@@ -24,13 +25,13 @@ var scanPagePool = sync.Pool{New: func() any { return new([scanPageSize]record.E
 
 // summarizer computes the summaries and key lists of a store.
 type summarizer struct {
-	store *GatedStore
+	store *replica.GatedStore
 
 	mutex           sync.Mutex // protects cachedSummaries
 	cachedSummaries map[record.Range]cachedSummary
 }
 
-func newSummarizer(store *GatedStore) *summarizer {
+func newSummarizer(store *replica.GatedStore) *summarizer {
 	return &summarizer{store: store, cachedSummaries: map[record.Range]cachedSummary{}}
 }
 
@@ -91,7 +92,7 @@ type cachedSummary struct {
 
 // summarizeCell is summarize for one part. It scans the index only if a record may have been stored or removed there since the last call.
 func (s *summarizer) summarizeCell(keys record.Range) wire.Summary {
-	version := s.store.getVersion(keys)
+	version := s.store.GetVersion(keys)
 	count, _ := s.store.CountRange(keys)
 	if count == 0 {
 		return wire.Summary{Last: keys.Last, Fingerprint: emptyFingerprint}

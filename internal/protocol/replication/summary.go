@@ -8,12 +8,27 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
+// SummaryServer answers the requests of other members' comparisons.
+type SummaryServer struct {
+	*Config
+	alarms      *alarmSet
+	summarizer  *summarizer
+	unfetchable *replica.UnfetchableSet
+	comparisons *comparisonService
+	replacer    *Replacer
+	deadlines   deadlineTable
+	// answerMutex lets one request for summaries use the CPU at a time.
+	answerMutex sched.Mutex
+}
+
 // HandleSummarize answers wire.MethodSummarize.
-func (s *Service) HandleSummarize(sender *identity.Member, request *wire.Summarize) transport.Message {
+func (s *SummaryServer) HandleSummarize(sender *identity.Member, request *wire.Summarize) transport.Message {
 	if len(request.Queries) > wire.MaxQueryCount || slices.ContainsFunc(request.Queries, func(query wire.SummaryQuery) bool {
 		return !query.Range.IsValid() || query.PartCount < 0 || query.PartCount > splitCount ||
 			query.NeedsEveryEviction && len(request.Queries) > 1
@@ -32,7 +47,7 @@ func (s *Service) HandleSummarize(sender *identity.Member, request *wire.Summari
 	return wire.Encode(wire.StatusOK, &wire.SummarizeReply{Answers: answers})
 }
 
-func (s *Service) answerQueries(sender *identity.Member, queries []wire.SummaryQuery) []wire.SummaryAnswer {
+func (s *SummaryServer) answerQueries(sender *identity.Member, queries []wire.SummaryQuery) []wire.SummaryAnswer {
 	s.answerMutex.Lock()
 	defer s.answerMutex.Unlock()
 	answers := make([]wire.SummaryAnswer, len(queries))
@@ -42,64 +57,73 @@ func (s *Service) answerQueries(sender *identity.Member, queries []wire.SummaryQ
 	return answers
 }
 
-// answerQuery reads the standing before the index: every write that this node confirmed in an earlier view is then in the summary.
-func (s *Service) answerQuery(sender *identity.Member, query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
-	answer.IsDeferred = s.Membership.GetStanding().Ledger.GetState(query.Range).IsDeferred()
+// answerQuery reads the local state before the index: every write that this node confirmed in an earlier view is then in the summary.
+func (s *SummaryServer) answerQuery(sender *identity.Member, query *wire.SummaryQuery) (answer wire.SummaryAnswer) {
+	answer.IsDeferred = s.Membership.GetLocalState().Ledger.GetState(query.Range).IsDeferred()
 	if !query.IsReportRequested() {
-		isCorrupt := query.Range.First == query.Range.Last && s.isIrreparable(query.Range.First)
+		isCorrupt := query.Range.First == query.Range.Last && s.replacer.isIrreparable(query.Range.First)
 		return wire.SummaryAnswer{IsDeferred: answer.IsDeferred, IsCorrupt: isCorrupt, Parts: s.summarizer.summarizeParts(query), DiskEpoch: s.Membership.GetDiskEpoch()}
 	}
-	standing, report := s.buildReport(query.Range)
+	localState, report := s.buildReport(query.Range)
 	if voting.LimitFormerHolders(&report, s.newPresenceFinder(query.Range)) {
-		report.Nearby = standing.ListNearbyEvictions(query.Range)
+		report.Nearby = localState.ListNearbyEvictions(query.Range)
 	}
 	report.Nearby = report.Nearby.Limit(query.GetEvictionLimit())
-	_, isSameGroup := standing.MatchGroup(query.Range, query.Group)
-	answer.Report, answer.Unfetchable = report, s.unfetchable.list(query.Range)
+	_, isSameGroup := localState.MatchGroup(query.Range, query.Group)
+	answer.Report, answer.Unfetchable = report, s.unfetchable.List(query.Range)
 	answer.Parts = s.summarizer.summarizeParts(query)
-	answer.LacksSpace = s.ListShortKeys().Overlaps(query.Range)
-	answer.LacksSpace = answer.LacksSpace || s.replacements.hasUnreplacedCopy(query.Range)
+	answer.LacksSpace = s.comparisons.shortage.listKeys().Overlaps(query.Range)
+	answer.LacksSpace = answer.LacksSpace || s.replacer.replacements.hasUnreplacedCopy(query.Range)
 	answer.DiskEpoch = s.Membership.GetDiskEpoch()
 	if query.PartCount == 0 && answer.IsDeferred {
-		answer.RepairDelay = max(standing.Ledger.GetDeadline(query.Range.First), standing.Ledger.GetDeadline(query.Range.Last)).Sub(s.Runtime.Now())
+		answer.RepairDelay = max(localState.Ledger.GetDeadline(query.Range.First), localState.Ledger.GetDeadline(query.Range.Last)).Sub(s.Runtime.Now())
 	} else if query.PartCount == 0 {
-		answer.RepairDelay = s.Membership.ComputeRepairDelay(standing.Self)
+		answer.RepairDelay = s.Membership.ComputeRepairDelay(localState.Self)
 	}
-	if query.RemainingDelay > 0 && standing.Responsibility.Overlaps(query.Range) {
+	if query.RemainingDelay > 0 && localState.Responsibility.Overlaps(query.Range) {
 		delay := min(query.RemainingDelay, s.Network.Scale(voting.MaxRepairDelay))
 		isActive := func(position placement.Position) bool {
-			member := standing.GetMember(position)
+			member := localState.GetMember(position)
 			return member != nil && member.State == identity.StateActive
 		}
 		deferred := memberRange{sender.Position(), query.Range}
 		answer.InheritedDelay = s.deadlines.exchangeDeadline(deferred, s.Runtime.Now(), delay, deadlineTimeoutCount*s.Network.DepartureTimeout(), isActive)
 	}
-	answer.IsJoinBlocked = s.isJoinBlocked(standing)
-	answer.MayVote = standing.MayVote(s.Runtime.Now(), query.Range)
-	answer.IsCaughtUp = standing.HasLease(s.Runtime.Now()) && !standing.Ledger.IsCatchingUp()
+	answer.IsJoinBlocked = s.alarms.isJoinBlocked(localState)
+	answer.MayVote = localState.MayVote(s.Runtime.Now(), query.Range)
+	answer.IsCaughtUp = localState.HasLease(s.Runtime.Now()) && !localState.Ledger.IsCatchingUp()
 	// Before its first lease, the node's table may lack former holders.
-	answer.Agrees = isSameGroup && standing.LeasedAt != 0 && !s.Membership.GetStanding().Ledger.IsDistrustedSince(standing.Ledger.GetEpoch())
+	answer.Agrees = isSameGroup && localState.LeasedAt != 0 && !s.Membership.GetLocalState().Ledger.IsDistrustedSince(localState.Ledger.GetEpoch())
 	if query.HasFoundDifference && answer.Agrees && report.Disk == voting.DiskComplete {
 		s.comparisons.requestComparison(record.RangeSet{query.Range})
 	}
 	return answer
 }
 
-// buildReport must precede the reading of the index.
-func (s *Service) buildReport(keys record.Range) (*membership.Standing, voting.Report) {
-	standing := s.Membership.GetStanding()
-	report := standing.Ledger.BuildReport(keys, standing.HasLease(s.Runtime.Now()))
-	report.HasUnreadableData = s.Store.HasUnreadableData()
-	if report.Disk != voting.DiskComplete {
-		report.Nearby = standing.ListNearbyEvictions(keys)
-	}
-	return standing, report
-}
-
 // HandleList answers wire.MethodList with the first wire.MaxListCount entries in keys.
-func (s *Service) HandleList(keys *record.RangeSet) transport.Message {
+func (s *SummaryServer) HandleList(keys *record.RangeSet) transport.Message {
 	if !keys.IsValid() || len(*keys) > wire.MaxRangeCount {
 		return wire.StatusMalformed.NewReply()
 	}
 	return wire.Encode(wire.StatusOK, &wire.ListReply{Entries: s.summarizer.listEntries(*keys), DiskEpoch: s.Membership.GetDiskEpoch()})
+}
+
+// HandleHintRepair answers wire.MethodHintRepair, by which an entry node reports that this node missed writes in keys.
+func (s *SummaryServer) HandleHintRepair(keys *record.RangeSet) transport.Message {
+	if !keys.IsValid() || len(*keys) > wire.MaxRangeCount {
+		return wire.StatusMalformed.NewReply()
+	}
+	s.comparisons.requestComparison(*keys)
+	return wire.StatusOK.NewReply()
+}
+
+// buildReport must precede the reading of the index.
+func (s *Config) buildReport(keys record.Range) (*membership.LocalState, voting.Report) {
+	localState := s.Membership.GetLocalState()
+	report := localState.Ledger.BuildReport(keys, localState.HasLease(s.Runtime.Now()))
+	report.HasUnreadableData = s.Store.HasUnreadableData()
+	if report.Disk != voting.DiskComplete {
+		report.Nearby = localState.ListNearbyEvictions(keys)
+	}
+	return localState, report
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -18,20 +19,20 @@ import (
 const unsavedCopyTimeout = time.Hour
 
 // isUnsavedCopyDue reports whether the node is leaving, has failed to read key for unsavedCopyTimeout since failingSince, and the record is not saved.
-func (s *Service) isUnsavedCopyDue(key record.Key, failingSince sched.Instant) bool {
-	standing := s.Membership.GetStanding()
-	if standing.Self.GetState() != identity.StateLeaving || failingSince == 0 || s.Runtime.Now().Sub(failingSince) < s.Network.Scale(unsavedCopyTimeout) {
+func (s *Replacer) isUnsavedCopyDue(key record.Key, failingSince sched.Instant) bool {
+	localState := s.Membership.GetLocalState()
+	if localState.Self.GetState() != identity.StateLeaving || failingSince == 0 || s.Runtime.Now().Sub(failingSince) < s.Network.Scale(unsavedCopyTimeout) {
 		return false
 	}
-	group, results := standing.Ring.FindGroup(key), sched.NewQueue[summaryResult](s.Runtime)
-	members := standing.GetMembers(group)
+	group, results := localState.Ring.FindGroup(key), sched.NewQueue[summary.Result](s.Runtime)
+	members := localState.GetMembers(group)
 	for _, member := range members {
-		s.summaries.request(member, wire.SummaryQuery{Range: record.Span(key), Group: group.ComputeID(), PartCount: 1}, results.Push)
+		s.summaries.Request(member, wire.SummaryQuery{Range: record.Span(key), Group: group.ComputeID(), PartCount: 1}, results.Push)
 	}
 	var answers []*wire.SummaryAnswer
 	for range members {
-		if result, _ := results.Pop(sched.Forever); result.answer != nil {
-			answers = append(answers, result.answer)
+		if result, _ := results.Pop(sched.Forever); result.Answer != nil {
+			answers = append(answers, result.Answer)
 		}
 	}
 	return isUnsaved(answers)

@@ -50,25 +50,3 @@ func TestCountedWitnessesLeaveNoHiddenGrant(t *testing.T) {
 		}
 	}
 }
-
-// Only the unaware members and the abstainers give leased grants. A joiner on that side can have all of the former on its panel.
-func TestEvictionWithoutWitnessesLeavesOnlyAStaleSide(t *testing.T) {
-	acceptedCount := 0
-	for panelSize := quorum.GroupSize - 1; panelSize <= quorum.PanelSize; panelSize++ {
-		for voteCount := range panelSize + 1 {
-			for unawareCount := 1; unawareCount <= quorum.PanelSize; unawareCount++ {
-				if !(EvictionTally{PanelSize: panelSize, VoteCount: voteCount}).NeedsNoWitnesses(unawareCount) {
-					continue
-				}
-				acceptedCount++
-				joiner := GrantTally{PanelSize: quorum.GroupSize - 1, GrantCount: quorum.GroupSize - 1, LeasedCount: unawareCount}
-				if joiner.ExcludesStaleSide() || unawareCount >= quorum.Write || panelSize-voteCount >= quorum.LeasedGrants {
-					t.Fatalf("%d votes of %d need no witnesses with unawareCount = %d", voteCount, panelSize, unawareCount)
-				}
-			}
-		}
-	}
-	if acceptedCount == 0 {
-		t.Error("every tally needs witnesses")
-	}
-}

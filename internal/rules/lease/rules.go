@@ -74,13 +74,6 @@ func (t EvictionTally) IsQuorum() bool {
 	return t.VoteCount >= quorum.TwoThirds(t.PanelSize) && excludesUnleasedQuorum && excludesLeasedQuorum
 }
 
-// NeedsNoWitnesses reports whether the votes suffice although the subject may have a lease on the grants of evicted members.
-// unawareCount bounds the members that may hold a lease without knowing of the eviction: the active ones that are silent or have another view,
-// the subject among them, and the revoked ones. So few are a stale side, which is no quorum of a group and supports nobody.
-func (t EvictionTally) NeedsNoWitnesses(unawareCount int) bool {
-	return unawareCount <= quorum.MaxMissing && IsEvictableBy(t.VoteCount, t.PanelSize)
-}
-
 // IsEvictableBy reports whether signerCount members of a panel of panelSize can evict its subject, with the fewest witnesses that any eviction needs.
 func IsEvictableBy(signerCount, panelSize int) bool {
 	return EvictionTally{PanelSize: panelSize, VoteCount: signerCount, WitnessCount: quorum.OverOneThird(panelSize)}.IsQuorum()

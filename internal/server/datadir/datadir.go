@@ -17,7 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 )
 
 // FormatVersion is the version of the directory layout that this build reads and writes.
@@ -69,7 +69,7 @@ func Create(path string, key identity.PrivateKey, config Config, tuning string) 
 		return err
 	}
 	if err := errors.Join(
-		membership.CreateFirstStartFile(fileSystem, vfs.OpenMemory(), key),
+		statefile.CreateFirstStartFile(fileSystem, vfs.OpenMemory(), key),
 		textfile.Write(filepath.Join(path, KeyFile), FormatKey(key), 0o600),
 		textfile.Write(filepath.Join(path, ConfigFile), configContent, 0o600)); err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 // anonymousPaths are those to which anyone may POST. Their handlers limit an anonymous caller.
 var anonymousPaths = []string{"/v1/check"}
 
-// caller is the sender of a request other than GET or HEAD. The zero value is the operator.
+// caller is the sender of a request. The zero value is the operator.
 type caller struct {
 	// token is nil unless the request has a named token.
 	token *tokens.Token
@@ -87,6 +87,18 @@ func (p *accessPolicy) authorizeRead(r *http.Request) error {
 		}
 	}
 	return hostErr
+}
+
+// identifySender returns the caller of the authorized request r. Reads need no caller, so authorize finds none for them.
+func (p *accessPolicy) identifySender(r *http.Request) caller {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		return getCaller(r)
+	}
+	sender, err := p.identifyWriter(r)
+	if err != nil {
+		return caller{isAnonymous: true}
+	}
+	return sender
 }
 
 // identifyWriter returns an error unless the sender of r may write.

@@ -18,9 +18,12 @@ func (g *Gateway) writeBatch(w http.ResponseWriter, r *http.Request) error {
 		discardBody(w, r)
 		return newError(schema.CodeBadRequest, "a batch gives no receipt: omit \"receipt\", and then send its keys to POST /v1/receipts")
 	}
-	return g.consumeBody(w, r, maxBatchBodyBytes, func(body []byte) error {
+	return g.consumeUpload(w, r, maxBatchBodyBytes, func(body []byte) error {
 		items, err := decodeBatch(body)
 		if err != nil {
+			return err
+		}
+		if err := g.chargeRequest(r, g.limiters.keys, len(items)); err != nil {
 			return err
 		}
 		// Each record may become a write of its own, so it counts like one.
@@ -104,6 +107,9 @@ func (g *Gateway) readBatch(w http.ResponseWriter, r *http.Request) error {
 			return newError(schema.CodeBadRequest, "element %d of \"keys\": %v", index, err)
 		}
 	}
+	if err := g.chargeRequest(r, g.limiters.keys, len(keys)); err != nil {
+		return err
+	}
 	return g.readBudget.serveWithin(w, len(keys)*api.MaxBatchRecordSize, func(w http.ResponseWriter) error {
 		frames, byteCount := make([]schema.Frame, len(keys)), 0
 		for index, outcome := range g.node.ReadRecords(keys) {
@@ -130,6 +136,9 @@ func (g *Gateway) readBatch(w http.ResponseWriter, r *http.Request) error {
 // confirmRecords serves POST /v1/confirm.
 func (g *Gateway) confirmRecords(w http.ResponseWriter, r *http.Request) error {
 	return g.consumeKeys(w, r, api.MaxBatchCount, func(keys []record.Key) error {
+		if err := g.chargeRequest(r, g.limiters.keys, len(keys)); err != nil {
+			return err
+		}
 		if !g.checkBudget.TryAcquire(1) {
 			return newError(schema.CodeBusy, "%d checks are in progress, which is the limit", maxConcurrentChecks)
 		}

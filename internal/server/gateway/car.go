@@ -64,6 +64,9 @@ func (g *Gateway) serveCAR(w treeResponse, r *http.Request, root cid.Cid, names 
 	if err != nil {
 		return err
 	}
+	if err := g.chargeRequest(r, g.limiters.cars, 1); err != nil {
+		return err
+	}
 	if err := w.reserve(treeRequestBytes); err != nil {
 		return err
 	}

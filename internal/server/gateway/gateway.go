@@ -81,7 +81,7 @@ type Gateway struct {
 	documentBudget       *readBudget
 	checkBudget          *semaphore.Weighted
 	anonymousCheckBudget *semaphore.Weighted
-	checkLimiter         *checkLimiter
+	limiters             rateLimiters
 	receiptBudget        *semaphore.Weighted
 	accessLog            accessLog
 	revocationMutex      sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
@@ -116,7 +116,7 @@ func New(config Config) *Gateway {
 		documentBudget:       documentBudget,
 		checkBudget:          semaphore.NewWeighted(maxConcurrentChecks),
 		anonymousCheckBudget: semaphore.NewWeighted(maxConcurrentAnonymousChecks),
-		checkLimiter:         newCheckLimiter(),
+		limiters:             newRateLimiters(),
 		receiptBudget:        semaphore.NewWeighted(maxReceiptKeyCount),
 		stallTimeout:         defaultStallTimeout,
 		headRetryTimeout:     defaultHeadRetryTimeout,

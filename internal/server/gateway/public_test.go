@@ -182,30 +182,10 @@ func TestCheckWithoutTokenIsLimited(t *testing.T) {
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body, "Sec-Fetch-Site", "cross-site"), 403)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", encodeKeys(make([]record.Key, schema.MaxAnonymousCheckCount+1)...)), 401)
 	// A rate of zero makes the result independent of the time that the test takes.
-	client, _ := f.checkLimiter.clients.Get(netip.MustParsePrefix("127.0.0.1/32"))
+	client, _ := f.limiters.anonymousChecks.clients.Get(identifyByAddress(netip.MustParseAddr("127.0.0.1")))
 	client.SetLimit(0)
 	client.SetBurst(schema.MaxAnonymousCheckCount)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body), 429)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body, "X-Forwarded-For", "192.0.2.1"), 200)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body, "Authorization", f.authorization), 200)
-}
-
-func TestCheckLimiter(t *testing.T) {
-	limiter, startTime := newCheckLimiter(), time.Now()
-	for _, step := range []struct {
-		address  string
-		elapsed  time.Duration
-		keyCount int
-		// expectedSeconds is the Retry-After, or zero for no refusal.
-		expectedSeconds int
-	}{
-		{"2001:db8::1", 0, 128, 0}, {"2001:db8::2", 0, 32, 5}, {"2001:db8:1::1", 0, 128, 0},
-		{"192.0.2.1", 0, 128, 0}, {"192.0.2.2", 0, 128, 0}, {"192.0.2.3", 0, 1, 1},
-		{"192.0.2.3", 4 * time.Second, 128, 0}, {"2001:db8::2", 5 * time.Second, 32, 0},
-	} {
-		err := limiter.chargeKeys(netip.MustParseAddr(step.address), step.keyCount, startTime.Add(step.elapsed))
-		if (err == nil) != (step.expectedSeconds == 0) || err != nil && getRetrySeconds(err) != step.expectedSeconds {
-			t.Errorf("chargeKeys() = %v with Retry-After %d for %+v", err, getRetrySeconds(err), step)
-		}
-	}
 }

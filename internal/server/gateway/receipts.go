@@ -22,6 +22,9 @@ func (g *Gateway) collectReceipts(keys []record.Key) (receipt.Document, error) {
 
 func (g *Gateway) serveReceipts(w http.ResponseWriter, r *http.Request) error {
 	return g.consumeKeys(w, r, receipt.MaxKeyCount, func(keys []record.Key) error {
+		if err := g.chargeRequest(r, g.limiters.receipts, len(keys)); err != nil {
+			return err
+		}
 		document, err := g.collectReceipts(keys)
 		if err != nil {
 			return err

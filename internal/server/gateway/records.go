@@ -56,10 +56,15 @@ func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error
 		discardBody(w, r)
 		return err
 	}
-	return g.consumeBody(w, r, record.MaxSize, func(body []byte) error {
+	return g.consumeUpload(w, r, record.MaxSize, func(body []byte) error {
 		item := record.New(body)
 		if hasKey && item.Key != expectedKey {
 			return newError(schema.CodeHashMismatch, "body of %d bytes has SHA-256 %s, expected %s", len(body), item.Key, expectedKey)
+		}
+		if needsReceipt {
+			if err := g.chargeRequest(r, g.limiters.receipts, 1); err != nil {
+				return err
+			}
 		}
 		result, err := g.saveRecord(r, item)
 		response := schema.WriteResponse{WriteResult: result}

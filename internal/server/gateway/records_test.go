@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
 )
@@ -20,5 +21,18 @@ func TestWrappedBodyIsStoredOnlyUnderItsKey(t *testing.T) {
 			t.Errorf("the refused body with %s was stored", name)
 		}
 		expectStatus(t, g, newRequest(http.MethodPut, recordPathPrefix+record.ComputeKey(body).String(), body, name, value), http.StatusCreated)
+	}
+}
+
+func TestOverloadedNodeRefusesAnUploadBeforeItsBody(t *testing.T) {
+	node := fakenode.New()
+	node.AdmissionError = api.ErrBusy
+	address := startGateway(t, New(Config{Node: node}))
+	for _, path := range []string{"/v1/records", "/v1/batch"} {
+		response := exchangeRaw(t, address, "POST "+path+" HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100000\r\nExpect: 100-continue\r\n\r\n", false)
+		if response.Body.Close(); response.StatusCode != http.StatusTooManyRequests {
+			t.Errorf("POST %s: the first status is %d, expected 429", path, response.StatusCode)
+		}
+		expectHeader(t, response.Header, "Retry-After", "1")
 	}
 }

@@ -14,6 +14,17 @@ import (
 // totalQuotaRetryDelay is the Retry-After of a quota without a period, which only the operator can raise.
 const totalQuotaRetryDelay = 24 * time.Hour
 
+// consumeUpload is consumeBody for records. An overloaded node refuses them before the client has sent them.
+func (g *Gateway) consumeUpload(w http.ResponseWriter, r *http.Request, maxBytes int64, consume func(body []byte) error) error {
+	if r.ContentLength <= maxBytes {
+		if err := g.node.CheckAdmission(int(max(r.ContentLength, 0))); err != nil {
+			discardBody(w, r)
+			return err
+		}
+	}
+	return g.consumeBody(w, r, maxBytes, consume)
+}
+
 // saveRecord stores item for the caller of r, under the rules of admitUpload.
 func (g *Gateway) saveRecord(r *http.Request, item record.Record) (api.WriteResult, error) {
 	reportResult, err := g.admitUpload(r, item.Key, len(item.Data))

@@ -23,7 +23,7 @@ const (
 	// Some neighbors have always just failed, so the follow-ups draw on a token bucket of followUpBurstCount, which gains followUpsPerRound.
 	// One that finds a further failure returns failureRefundCount, so a search sustains itself only once a sixth of the neighbors is down.
 	followUpBurstCount = 256
-	followUpsPerRound  = 2
+	followUpsPerRound  = 1
 	failureRefundCount = 6
 	// maxDownInterval bounds the rounds between two probes of a neighbor that is down and sends nothing.
 	maxDownInterval = 12

@@ -7,7 +7,7 @@ import (
 
 // WriteRecords implements api.Batches.
 func (n *Node) WriteRecords(items []record.Record) []api.WriteOutcome {
-	outcomes := n.metering.Entry.WriteRecords(items, n.replication.WriteRecords)
+	outcomes := n.metering.Entry.WriteRecords(items, n.replication.Writer.WriteRecords)
 	for _, outcome := range outcomes {
 		n.monitor.RecordUpload(outcome.Err)
 	}
@@ -16,7 +16,7 @@ func (n *Node) WriteRecords(items []record.Record) []api.WriteOutcome {
 
 // ReadRecords implements api.Batches.
 func (n *Node) ReadRecords(keys []record.Key) []api.ReadOutcome {
-	outcomes := n.replication.ReadRecords(keys)
+	outcomes := n.replication.Reader.ReadRecords(keys)
 	for _, outcome := range outcomes {
 		n.monitor.RecordRead(outcome.Err)
 	}
@@ -24,4 +24,6 @@ func (n *Node) ReadRecords(keys []record.Key) []api.ReadOutcome {
 }
 
 // ConfirmRecords implements api.Batches.
-func (n *Node) ConfirmRecords(keys []record.Key) []bool { return n.replication.ConfirmRecords(keys) }
+func (n *Node) ConfirmRecords(keys []record.Key) []bool {
+	return n.replication.Writer.ConfirmRecords(keys)
+}

@@ -22,9 +22,9 @@ type groupCoverage struct {
 // checkNearbyGroups reads a missing key in each remaining cell, until one gives another answer than "not found".
 // A group gives that answer only if it has every saved record. One that cannot tell may be waiting for this node's unreadable data.
 func (n *Node) checkNearbyGroups(coverage *groupCoverage) {
-	view := n.membership.GetStanding().View
+	view := n.membership.GetLocalState().View
 	for cell := range view.Ring.SplitCells(findNearbyKeys(view).Subtract(coverage.completeKeys)) {
-		_, err := n.replication.ReadForCheck(cell.Range.First)
+		_, err := n.replication.Reader.ReadForCheck(cell.Range.First)
 		if isMissing := errors.Is(err, api.ErrNotFound); !isMissing {
 			return
 		}

@@ -25,7 +25,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	}
 	sender := n.membership.FindSender(senderKey)
 	if sender == nil && n.membership.IsKeyRevoked(senderKey) {
-		return n.replication.HandleRevokedRequest(senderKey, request)
+		return n.replication.HandOver.HandleRevokedRequest(senderKey, request)
 	} else if sender == nil {
 		return wire.StatusUnknownPeer.NewReply()
 	}
@@ -39,47 +39,51 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodWrite:
 		return wire.Handle(request, func(header *wire.Write) transport.Message {
 			return n.metering.Holder.MeterWrite(sender, header, len(request.Body), func() transport.Message {
-				return n.replication.HandleWrite(sender, header, request.Body)
+				return n.replication.Writer.HandleWrite(sender, header, request.Body)
 			})
 		})
 	case wire.MethodWriteBatch:
 		return wire.Handle(request, func(header *wire.WriteBatch) transport.Message {
 			return n.metering.Holder.MeterBatch(sender, header, func() transport.Message {
-				return n.replication.HandleWriteBatch(sender, header, request.Body)
+				return n.replication.Replica.HandleWriteBatch(sender, header, request.Body)
 			})
 		})
 	case wire.MethodReadBatch:
-		return wire.Handle(request, n.replication.HandleReadBatch)
+		return wire.Handle(request, n.replication.Replica.HandleReadBatch)
 	case wire.MethodProveCopies:
 		return wire.Handle(request, func(header *wire.ProveCopies) transport.Message { return n.prune.HandleProveCopies(sender, header) })
 	case wire.MethodWritePart:
 		return wire.Handle(request, func(header *wire.WritePart) transport.Message {
-			return n.replication.HandleWritePart(header, request)
+			return n.replication.Relay.HandleWritePart(header, request)
 		})
 	case wire.MethodGatherPart:
-		return wire.Handle(request, n.replication.HandleGatherPart)
+		return wire.Handle(request, n.replication.Relay.HandleGatherPart)
 	case wire.MethodRead:
-		return wire.Handle(request, n.replication.HandleRead)
+		return wire.Handle(request, n.replication.Replica.HandleRead)
 	case wire.MethodCollectMisses:
-		return wire.Handle(request, n.replication.HandleCollectMisses)
+		return wire.Handle(request, n.replication.Reader.HandleCollectMisses)
 	case wire.MethodSignMiss:
-		return wire.Handle(request, n.replication.HandleSignMiss)
+		return wire.Handle(request, n.replication.Replica.HandleSignMiss)
 	case wire.MethodReadFirstPart:
-		return wire.Handle(request, n.replication.HandleReadFirstPart)
+		return wire.Handle(request, n.replication.Replica.HandleReadFirstPart)
 	case wire.MethodReadPart:
-		return wire.Handle(request, n.replication.HandleReadPart)
+		return wire.Handle(request, n.replication.Replica.HandleReadPart)
 	case wire.MethodDigestParts:
-		return wire.Handle(request, n.replication.HandleDigestParts)
+		return wire.Handle(request, n.replication.Replica.HandleDigestParts)
 	case wire.MethodSummarize:
-		return wire.Handle(request, func(header *wire.Summarize) transport.Message { return n.replication.HandleSummarize(sender, header) })
+		return wire.Handle(request, func(header *wire.Summarize) transport.Message {
+			return n.replication.Summaries.HandleSummarize(sender, header)
+		})
 	case wire.MethodVerifyCheckpoints:
-		return wire.Handle(request, n.replication.HandleVerifyCheckpoints)
+		return wire.Handle(request, n.replication.Summaries.HandleVerifyCheckpoints)
 	case wire.MethodListUncoveredKeys:
 		return wire.Handle(request, n.snapshotter.HandleListUncoveredKeys)
 	case wire.MethodList:
-		return wire.Handle(request, n.replication.HandleList)
+		return wire.Handle(request, n.replication.Summaries.HandleList)
 	case wire.MethodFetch:
-		return wire.Handle(request, func(header *wire.Fetch) transport.Message { return n.replication.HandleFetch(sender, class, header) })
+		return wire.Handle(request, func(header *wire.Fetch) transport.Message {
+			return n.replication.Intake.HandleFetch(sender, class, header)
+		})
 	case wire.MethodFetchPart:
 		return wire.Handle(request, func(header *wire.FetchPart) transport.Message {
 			return n.replication.Stage.HandlePart(sender.Position(), header)
@@ -92,7 +96,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return n.replication.Stage.HandleReadClock()
 	case wire.MethodPush:
 		return wire.Handle(request, func(offered *wire.EntryList) transport.Message {
-			return n.metering.Holder.MeterPush(sender, *offered, func() transport.Message { return n.replication.HandlePush(sender, *offered) })
+			return n.metering.Holder.MeterPush(sender, *offered, func() transport.Message { return n.replication.Intake.HandlePush(sender, *offered) })
 		})
 	case wire.MethodFindCopies, wire.MethodReportSample, wire.MethodShareVerdict, wire.MethodAnnounceExcess, wire.MethodListExcesses:
 		return n.metering.HandleRequest(request)
@@ -100,7 +104,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.HandleList(request, func(queries []wire.QueryProver) (replies []transport.Message) {
 			for _, query := range queries {
 				if query.IsBlocked {
-					n.replication.NoteBlockedPruner(sender, query.Range.First)
+					n.replication.Replica.NoteBlockedPruner(sender, query.Range.First)
 				}
 				replies = append(replies, n.prune.HandleQueryProver(sender, &query))
 			}
@@ -110,7 +114,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(header *wire.AwaitProver) transport.Message {
 			if header.IsValid() {
 				for _, cell := range header.Cells {
-					n.replication.NoteBlockedPruner(sender, cell.Range.First)
+					n.replication.Replica.NoteBlockedPruner(sender, cell.Range.First)
 				}
 			}
 			return n.prune.HandleAwaitProver(sender, header)
@@ -120,7 +124,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodAttest:
 		return wire.Handle(request, n.signer.HandleAttest)
 	case wire.MethodHintRepair:
-		return wire.Handle(request, n.replication.HandleHintRepair)
+		return wire.Handle(request, n.replication.Summaries.HandleHintRepair)
 	}
 	return n.handleOperatorRequest(sender, request)
 }

@@ -27,21 +27,21 @@ const firstLeaseTimeout = 5 * time.Second
 func (n *Node) StartLeave() error {
 	defer n.membership.CancelLeaveReservation()
 	for deadline := n.runtime.Now().Add(firstLeaseTimeout); ; {
-		standing := n.membership.GetStanding()
-		switch standing.Self.State { // State disregards an eviction.
+		localState := n.membership.GetLocalState()
+		switch localState.Self.State { // State disregards an eviction.
 		case identity.StateDeparted:
 			return nil
 		case identity.StateRevoked:
 			return fmt.Errorf("%w: the node's certificate is revoked", api.ErrRefused)
 		}
-		if !standing.Self.IsPresent() {
+		if !localState.Self.IsPresent() {
 			return fmt.Errorf("%w: the node was evicted after its disk had failed, and cannot hand its records over", api.ErrRefused)
 		}
-		isLeaving := standing.Self.State == identity.StateLeaving
+		isLeaving := localState.Self.State == identity.StateLeaving
 		if !isLeaving && !n.membership.ReserveLeave() {
 			return fmt.Errorf("%w: too few active members would remain, and a network needs %d on each ring", api.ErrRefused, quorum.GroupSize)
 		}
-		if !standing.IsSelfCurrent() {
+		if !localState.IsSelfCurrent() {
 			if n.runtime.Now() >= deadline {
 				return fmt.Errorf("%w: the node has had no lease since its start, so the network may have a later record of it that would undo the leave: %s",
 					api.ErrRefused, n.membership.ExplainMissingLease())
@@ -52,7 +52,7 @@ func (n *Node) StartLeave() error {
 		if isLeaving {
 			return nil
 		}
-		if err := n.membership.ApplyEvent(standing.Self, lifecycle.EventLeave); !errors.Is(err, membership.ErrStaleEvent) {
+		if err := n.membership.ApplyEvent(localState.Self, lifecycle.EventLeave); !errors.Is(err, membership.ErrStaleEvent) {
 			return err
 		}
 	}
@@ -63,9 +63,9 @@ func (n *Node) runLeave() {
 	changed, handedOverCount, coverage := n.membership.Subscribe(), int64(-1), groupCoverage{}
 	var handedOverIncarnation uint64
 	for {
-		standing := n.membership.GetStanding()
+		localState := n.membership.GetLocalState()
 		switch {
-		case standing.Self.GetState() != identity.StateLeaving:
+		case localState.Self.GetState() != identity.StateLeaving:
 			handedOverCount, coverage = -1, groupCoverage{}
 			n.logKeeper.HandOver.Reset()
 			timeout := sched.Forever
@@ -73,29 +73,29 @@ func (n *Node) runLeave() {
 				timeout = n.config.Network.LeaseDuration()
 			}
 			changed.Wait(timeout)
-		case !standing.Ring.HasFullGroups() && standing.HasLease(n.runtime.Now()):
+		case !localState.Ring.HasFullGroups() && localState.HasLease(n.runtime.Now()):
 			n.cancelLeaveIfNeeded()
-		case !standing.HasLease(n.runtime.Now()) || !n.isEmpty():
+		case !localState.HasLease(n.runtime.Now()) || !n.isEmpty():
 			changed.Wait(leavePollInterval)
 		case n.store.HasUnreadableData() && !coverage.isComplete:
 			if n.checkNearbyGroups(&coverage); !coverage.isComplete {
 				sched.Sleep(n.runtime, n.config.Network.LeaseDuration())
 			}
-		case handedOverCount != n.log.GetDeletionCount() || handedOverIncarnation != standing.Self.Incarnation:
-			if deletionCount := n.log.GetDeletionCount(); n.logKeeper.HandOver.SendLogs(standing.Self.Incarnation, n.config.Network.Scale(handOverRetryTimeout)) {
-				handedOverCount, handedOverIncarnation = deletionCount, standing.Self.Incarnation
+		case handedOverCount != n.log.GetDeletionCount() || handedOverIncarnation != localState.Self.Incarnation:
+			if deletionCount := n.log.GetDeletionCount(); n.logKeeper.HandOver.SendLogs(localState.Self.Incarnation, n.config.Network.Scale(handOverRetryTimeout)) {
+				handedOverCount, handedOverIncarnation = deletionCount, localState.Self.Incarnation
 			} else {
 				sched.Sleep(n.runtime, handOverRetryDelay)
 			}
-		case !n.replication.Store.CloseIf(func() bool {
-			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(standing.Self, lifecycle.EventDepart) == nil
+		case !n.replication.Replica.Store.CloseIf(func() bool {
+			return n.isEmpty() && n.store.SyncDirectory() == nil && n.membership.ApplyEvent(localState.Self, lifecycle.EventDepart) == nil
 		}):
 			changed.Wait(leavePollInterval)
 		default:
 			if n.store.HasUnreadableData() {
 				n.config.Logger.Warn("left without handing over the unreadable data, which stays on the disk", "files", n.store.ListLosses())
 			}
-			for _, key := range n.replication.ListIrreparable() {
+			for _, key := range n.replication.Replacer.ListIrreparable() {
 				n.config.Logger.Warn("left a corrupt or unreadable copy on the disk, because no good one could be proved", "key", key)
 			}
 			if err := n.membership.SaveTable(); err != nil { // Peers return the record to a node that has lost it.
@@ -115,10 +115,10 @@ func (n *Node) cancelLeaveIfNeeded() {
 		sched.Sleep(n.runtime, leavePollInterval)
 		return
 	}
-	standing := n.membership.GetStanding()
-	if standing.Self.GetState() == identity.StateLeaving && standing.HasLease(n.runtime.Now()) && !standing.Ring.HasFullGroups() {
-		n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", standing.ActiveCount)
-		_ = n.membership.ApplyEvent(standing.Self, lifecycle.EventCancelLeave) // The next call has the newer record.
+	localState := n.membership.GetLocalState()
+	if localState.Self.GetState() == identity.StateLeaving && localState.HasLease(n.runtime.Now()) && !localState.Ring.HasFullGroups() {
+		n.config.Logger.Warn("canceled the leave, because other members left at the same time", "active_member_count", localState.ActiveCount)
+		_ = n.membership.ApplyEvent(localState.Self, lifecycle.EventCancelLeave) // The next call has the newer record.
 	}
 }
 
@@ -130,17 +130,17 @@ func (n *Node) isEmpty() bool {
 		return false
 	}
 	// Without holes, such a copy keeps its whole file.
-	keptCount := int64(len(n.replication.ListIrreparable()))
+	keptCount := int64(len(n.replication.Replacer.ListIrreparable()))
 	return n.store.GetStats().RecordCount == keptCount && !n.prune.IsAuditing() && (keptCount > 0 || n.store.GetStats().UnreclaimedBytes == 0) &&
 		n.store.CheckRestoredData() == nil
 }
 
 func (n *Node) listLeaveAlarms() []string {
 	alarms := n.logKeeper.HandOver.ListAlarms()
-	if n.membership.GetStanding().Self.GetState() != identity.StateLeaving {
+	if n.membership.GetLocalState().Self.GetState() != identity.StateLeaving {
 		return alarms
 	}
-	if keys := n.replication.ListUnreadable(); len(keys) > 0 {
+	if keys := n.replication.Replacer.ListUnreadable(); len(keys) > 0 {
 		alarms = append(alarms, fmt.Sprintf("the leave waits for %d records that this node cannot read and the others cannot prove, such as %s: upload them again, or stop the node and keep its disk", len(keys), keys[0]))
 	}
 	if n.store.HasUnreadableData() {

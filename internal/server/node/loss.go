@@ -40,7 +40,7 @@ func (n *Node) listDiskAlarms() (alarms []string) {
 	if err := n.store.CheckDeviceReads(); err != nil {
 		alarms = append(alarms, fmt.Sprintf("the node gives no proofs, because %v", err))
 	}
-	if losses := n.store.ListLosses(); len(losses) > 0 && n.membership.GetStanding().Ledger.HasSuspectKeys() {
+	if losses := n.store.ListLosses(); len(losses) > 0 && n.membership.GetLocalState().Ledger.HasSuspectKeys() {
 		alarms = append(alarms, fmt.Sprintf("the store has lost records, and is fetching them again: %s (lost files: %d)", losses[0], len(losses)))
 	}
 	return alarms

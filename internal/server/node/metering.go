@@ -11,8 +11,8 @@ func (n *Node) newMetering(fs vfs.FS) *metering.Service {
 	return metering.New(metering.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network,
 		Key: n.config.Key, Certificate: n.config.Certificate, ListMembers: n.membership.ListMembers, FindMember: n.membership.FindMember,
-		GetView:           func() metering.View { return n.membership.GetStanding().View },
-		FindNearestHolder: func(key record.Key) *identity.Member { return n.replication.FindNearestHolder(key) },
+		GetView:           func() metering.View { return n.membership.GetLocalState().View },
+		FindNearestHolder: func(key record.Key) *identity.Member { return n.replication.Reader.FindNearestHolder(key) },
 		FindStoredSize: func(key record.Key) (size int, isStored bool) {
 			if entries := n.store.AppendEntries(nil, record.Span(key), 1); len(entries) > 0 {
 				return int(entries[0].Size), true

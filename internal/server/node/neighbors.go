@@ -18,7 +18,7 @@ type neighborSet struct {
 
 // GetNeighbors returns the keys of the members with which the node can share a close group. The caller must not modify the set.
 func (n *Node) GetNeighbors() map[identity.PublicKey]bool {
-	view := n.membership.GetStanding().View
+	view := n.membership.GetLocalState().View
 	if cached := n.neighbors.Load(); cached != nil && cached.ring.Value() == view.Ring {
 		return cached.keys
 	}

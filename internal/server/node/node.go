@@ -21,9 +21,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/attest"
 	"github.com/fenwick-commons/fenwick/internal/protocol/checkpoint"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/metering"
 	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
 	"github.com/fenwick-commons/fenwick/internal/protocol/statements"
 	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
@@ -111,8 +113,8 @@ var _ api.Node = (*Node)(nil)
 // Start recovers the data directory, and starts serving peers. A node that is not a member yet starts to join.
 func Start(config Config, environment Environment) (n *Node, err error) {
 	runtime, fs, logger := environment.Runtime, diskhealth.Wrap(environment.Runtime, environment.FS), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if path := config.Tuning.Replication.WritePath; path != "" && path != replication.WritePathFanout && path != replication.WritePathForward {
-		return nil, fmt.Errorf("write_path is %q, expected %q or %q", path, replication.WritePathFanout, replication.WritePathForward)
+	if path := config.Tuning.Replication.WritePath; path != "" && path != coordinator.WritePathFanout && path != coordinator.WritePathForward {
+		return nil, fmt.Errorf("write_path is %q, expected %q or %q", path, coordinator.WritePathFanout, coordinator.WritePathForward)
 	}
 	config.Logger = logger
 	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
@@ -131,6 +133,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap, ShouldRejoin: config.ShouldRejoin,
 		MemoryFS: environment.MemoryFS, Statements: n.statements, Notaries: notaryCache, MaxFeatureLevel: identity.MaxFeatureLevel,
 		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
+		Hangs:          hangMeter{fs, n},
 		GetStoredBytes: func() int64 { return n.store.GetStats().RecordBytes },
 	})
 	if err != nil {
@@ -141,12 +144,12 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		return nil, fmt.Errorf("open the prune log: %w", err)
 	}
 	storeOptions := config.Tuning.Store
-	storeOptions.MinGeneration = n.membership.GetStanding().Ledger.GetStoreGeneration()
+	storeOptions.MinGeneration = n.membership.GetLocalState().Ledger.GetStoreGeneration()
 	if n.store, err = store.Open(runtime, fs, n.account, storeOptions); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	if !n.openSeal() && n.isStoreEmpty() {
-		n.membership.ReportLostRecords(n.membership.GetStanding().Responsibility) // The list of the store's files may have been removed with them.
+		n.membership.ReportLostRecords(n.membership.GetLocalState().Responsibility) // The list of the store's files may have been removed with them.
 	}
 	n.reportLostFiles()
 	runtime.Go(func() {
@@ -164,22 +167,22 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		return nil, fmt.Errorf("discard the range checkpoints: %w", err)
 	}
 	n.metering = n.newMetering(fs)
-	guard := &prune.Guard{}
+	registry := &prune.AuditRegistry{}
 	n.replication = replication.New(replication.Config{
-		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replication.GatedStore{Store: n.store},
-		Governor: governor, Options: config.Tuning.Replication, CancelAudits: guard.CancelAudits, CheckReachable: environment.CheckReachable,
+		Runtime: runtime, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership, Store: &replica.GatedStore{Store: n.store},
+		Governor: governor, Options: config.Tuning.Replication, CancelAudits: registry.CancelAudits, CheckReachable: environment.CheckReachable,
 		IsTooSmall: n.checkCapacity() != nil, CapacityBytes: config.CapacityBytes, Checkpoints: n.checkpoints,
 		SignOrigin: n.metering.Entry.SignOrigin, Listings: n.metering.Listings,
 	})
 	n.prune = prune.New(prune.Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: config.Network, Key: config.Key, Client: n.client, Membership: n.membership,
-		Store: n.store, Account: n.account, Log: n.log, Governor: governor, Guard: guard, NoteRefusedChallenge: n.replication.NoteRefusedChallenge, Options: config.Tuning.Prune,
-		ReadRecord: n.replication.ReadForCheck, ListNotaryCheckpoints: notaryCache.ListCheckpoints, CapacityBytes: config.CapacityBytes,
+		Store: n.store, Account: n.account, Log: n.log, Governor: governor, AuditRegistry: registry, NoteRefusedChallenge: n.replication.NoteRefusedChallenge, Options: config.Tuning.Prune,
+		ReadRecord: n.replication.Reader.ReadForCheck, ListNotaryCheckpoints: notaryCache.ListCheckpoints, CapacityBytes: config.CapacityBytes,
 	})
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs, notaryCache)
 	n.registrar, n.snapshotter = n.newRegistrar(fs), n.newSnapshotter(n.checkpoints)
-	n.signer = n.newReceiptSigner(guard)
+	n.signer = n.newReceiptSigner(registry)
 	n.checkpoints.Start(n.replication)
 	n.client.Serve(n.handleAndObserve)
 	n.membership.Start()
@@ -203,27 +206,50 @@ func (n *Node) isStoreEmpty() bool { return n.store.GetStats().RecordCount == 0 
 
 func (n *Node) getDiskFailure() error { return cmp.Or(n.store.GetFailure(), n.log.GetFailure()) }
 
+// hangMeter is the membership.HangMeter of a node.
+type hangMeter struct {
+	*diskhealth.Monitor
+	node *Node
+}
+
+// MeasureHang returns zero after a failure that lasts until a restart.
+func (m hangMeter) MeasureHang() time.Duration {
+	if cmp.Or(m.GetFailure(), m.node.log.GetFailure()) != nil {
+		return 0
+	}
+	return m.Monitor.MeasureHang()
+}
+
 func (n *Node) checkCapacity() error {
 	return n.config.Network.CheckCapacity(n.config.Certificate, n.config.CapacityBytes)
 }
 
+// CheckAdmission implements api.Node.
+func (n *Node) CheckAdmission(size int) error {
+	err := n.replication.Writer.CheckAdmission(size)
+	if err != nil {
+		n.monitor.RecordUpload(err)
+	}
+	return err
+}
+
 // WriteRecord implements api.Node.
 func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {
-	result, err := n.metering.Entry.WriteRecord(item, n.replication.WriteRecord)
+	result, err := n.metering.Entry.WriteRecord(item, n.replication.Writer.WriteRecord)
 	n.monitor.RecordUpload(err)
 	return result, err
 }
 
 // ReadRecord implements api.Node.
 func (n *Node) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
-	data, err := n.replication.ReadRecord(key, admit)
+	data, err := n.replication.Reader.ReadRecord(key, admit)
 	n.monitor.RecordRead(err)
 	return data, err
 }
 
 // CheckCopies implements api.Node.
 func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
-	return n.prune.CheckCopies(keys, n.replication.ReadForCheck)
+	return n.prune.CheckCopies(keys, n.replication.Reader.ReadForCheck)
 }
 
 // ListEntries implements api.Node.

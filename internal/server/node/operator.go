@@ -34,7 +34,7 @@ func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.C
 	}, notaryCache)
 	n.logKeeper = logkeeper.Start(logkeeper.Config{
 		Runtime: n.runtime, FS: fs, UnmonitoredFS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger,
-		GetView:    func() *membership.View { return n.membership.GetStanding().View },
+		GetView:    func() *membership.View { return n.membership.GetLocalState().View },
 		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
 		Authority: n.config.Network.Authority, FetchRecords: n.membership.FetchRecords, GetRecordAge: n.membership.GetRecordAge,
 		Retention: retention, CapacityBytes: n.config.CapacityBytes,
@@ -50,25 +50,25 @@ func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.C
 func (n *Node) StartMonitor() { n.monitor.Start() }
 
 func (n *Node) takeSnapshot() monitor.Snapshot {
-	standing := n.membership.GetStanding()
-	snapshot := monitor.Snapshot{Status: n.collectStatus(), View: standing.View, HasLease: standing.HasLease(n.runtime.Now()), IsCatchingUp: standing.Ledger.IsCatchingUp()}
-	snapshot.LacksAddress, snapshot.NotaryStopCause = n.replication.IsWaitingForAddress(), n.notary.Recorder.GetStopCause()
-	if !standing.Self.IsPresent() || n.getDiskFailure() != nil {
+	localState := n.membership.GetLocalState()
+	snapshot := monitor.Snapshot{Status: n.collectStatus(), View: localState.View, HasLease: localState.HasLease(n.runtime.Now()), IsCatchingUp: localState.Ledger.IsCatchingUp()}
+	snapshot.LacksAddress, snapshot.NotaryStopCause = n.replication.Joiner.IsWaitingForAddress(), n.notary.Recorder.GetStopCause()
+	if !localState.Self.IsPresent() || n.getDiskFailure() != nil {
 		return snapshot
 	}
 	// A joining node copies keys before it takes them over.
-	compared := standing.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(standing.Ledger.ListKeys(voting.StateFetching).Intersect(standing.Self.Reach)...)
-	snapshot.Held = compared.Subtract(n.replication.ListShortKeys()).Subtract(n.replication.ListUnreplacedCells())
+	compared := localState.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(localState.Ledger.ListKeys(voting.StateFetching).Intersect(localState.Self.Reach)...)
+	snapshot.Held = compared.Subtract(n.replication.ListShortKeys()).Subtract(n.replication.Replacer.ListUnreplacedCells())
 	if !snapshot.HasLease {
-		for cell := range standing.Ring.SplitCells(standing.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys())) {
-			if standing.Ledger.BuildReport(cell.Range, false).HasHistory {
+		for cell := range localState.Ring.SplitCells(localState.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys())) {
+			if localState.Ledger.BuildReport(cell.Range, false).HasHistory {
 				snapshot.PreviouslyHeld = record.AppendRange(snapshot.PreviouslyHeld, cell.Range)
 			}
 		}
 	}
 	unverified := n.store.ListUnverifiedKeys()
 	snapshot.Held, snapshot.PreviouslyHeld = snapshot.Held.Subtract(unverified), snapshot.PreviouslyHeld.Subtract(unverified)
-	snapshot.Pending = standing.Retained.Subtract(standing.Responsibility).Add(standing.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
+	snapshot.Pending = localState.Retained.Subtract(localState.Responsibility).Add(localState.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
 	return snapshot
 }
 

@@ -12,7 +12,7 @@ import (
 func (n *Node) runRangeUpdates() {
 	previous := &membership.View{}
 	for changed := n.membership.Subscribe(); ; changed.Wait(sched.Forever) {
-		view := n.membership.GetStanding().View
+		view := n.membership.GetLocalState().View
 		if view == previous {
 			continue
 		}

@@ -3,7 +3,7 @@ package node
 import "github.com/fenwick-commons/fenwick/internal/core/identity"
 
 // GetAddresses returns the addresses in the node's member record.
-func (n *Node) GetAddresses() []string { return n.membership.GetStanding().Self.Addresses }
+func (n *Node) GetAddresses() []string { return n.membership.GetLocalState().Self.Addresses }
 
 // IsMember reports whether key has a record that is not revoked.
 func (n *Node) IsMember(key identity.PublicKey) bool { return n.membership.FindSender(key) != nil }

@@ -7,10 +7,10 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
 )
 
-func (n *Node) newReceiptSigner(guard *prune.Guard) *attest.Signer {
+func (n *Node) newReceiptSigner(registry *prune.AuditRegistry) *attest.Signer {
 	return attest.NewSigner(attest.SignerConfig{
 		Runtime: n.runtime, Authority: n.config.Network.Authority, Key: n.config.Key, Store: n.store,
-		GetStanding: n.membership.GetStanding, CancelAudits: guard.CancelAudits, NoteRefusal: n.replication.NoteRefusedChallenge,
+		GetLocalState: n.membership.GetLocalState, CancelAudits: registry.CancelAudits, NoteRefusal: n.replication.NoteRefusedChallenge,
 	})
 }
 

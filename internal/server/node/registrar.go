@@ -14,7 +14,7 @@ func (n *Node) newRegistrar(fs vfs.FS) *registrar.Service {
 	return registrar.New(registrar.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Logger: n.config.Logger, Network: n.config.Network, Key: n.config.Key,
 		Table: n.membership, GetStatements: n.statements.GetSet,
-		HasLease: func() bool { return n.membership.GetStanding().HasLease(n.runtime.Now()) },
+		HasLease: func() bool { return n.membership.GetLocalState().HasLease(n.runtime.Now()) },
 	})
 }
 

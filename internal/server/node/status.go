@@ -13,29 +13,29 @@ import (
 
 // collectStatus returns the node's status without its assessment.
 func (n *Node) collectStatus() api.Status {
-	standing := n.membership.GetStanding()
+	localState := n.membership.GetLocalState()
 	status := api.Status{
-		Position: standing.Self.Position(), RingPositions: n.config.Certificate.GetRingPositions(),
-		State: standing.Self.GetState(), NotVotingReason: n.findNotVotingReason(standing),
-		Responsibility: append(record.RangeSet{}, standing.Responsibility...), ActiveMemberCount: standing.ActiveCount,
+		Position: localState.Self.Position(), RingPositions: n.config.Certificate.GetRingPositions(),
+		State: localState.Self.GetState(), NotVotingReason: n.findNotVotingReason(localState),
+		Responsibility: append(record.RangeSet{}, localState.Responsibility...), ActiveMemberCount: localState.ActiveCount,
 		CapacityBytes: n.config.CapacityBytes, UsedBytes: n.account.GetUsedBytes(), Alarms: []string{},
 	}
 	status.FeatureLevel, status.MaxFeatureLevel = n.statements.GetSet().GetFeatureLevel(), identity.MaxFeatureLevel
 	status.VersionConflict = n.membership.DescribeVersionConflict()
 	status.UploadedBytes, status.UploadAllowanceBytes = n.metering.Entry.GetUploadedBytes(), n.config.Certificate.GetUploadAllowance()
 	status.Domain = n.config.Certificate.GetDomain()
-	status.Deferred = standing.Ledger.ListDeferredKeys()
-	status.LacksLease = !standing.HasLease(n.runtime.Now())
+	status.Deferred = localState.Ledger.ListDeferredKeys()
+	status.LacksLease = !localState.HasLease(n.runtime.Now())
 	status.Voting = status.NotVotingReason == ""
-	status.NotSynchronizedReason = cmp.Or(status.NotVotingReason, n.describePendingKeys(standing))
+	status.NotSynchronizedReason = cmp.Or(status.NotVotingReason, n.describePendingKeys(localState))
 	status.Synchronized = status.NotSynchronizedReason == ""
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
-	status.SpareKeys = n.prune.SelectSpareKeys(standing.View)
+	status.SpareKeys = n.prune.SelectSpareKeys(localState.View)
 	for _, spare := range status.SpareKeys {
 		count, bytes := n.store.CountRange(spare)
 		status.SpareCount, status.SpareBytes = status.SpareCount+count, status.SpareBytes+bytes
 	}
-	for _, surplus := range standing.Retained.Complement().Subtract(status.SpareKeys) {
+	for _, surplus := range localState.Retained.Complement().Subtract(status.SpareKeys) {
 		count, bytes := n.store.CountRange(surplus)
 		status.SurplusCount, status.SurplusBytes = status.SurplusCount+count, status.SurplusBytes+bytes
 	}
@@ -67,11 +67,11 @@ func (n *Node) collectStatus() api.Status {
 }
 
 // describePendingKeys returns why a voting node is not synchronized, or "" if it is.
-func (n *Node) describePendingKeys(standing *membership.Standing) string {
-	switch due := standing.Ledger.ListDueKeys(n.runtime.Now()); {
-	case len(standing.Unconfirmed) > 0:
-		return fmt.Sprintf("more than %d earlier members have not confirmed the take-over of %d key ranges", quorum.MaxMissing, len(standing.Unconfirmed))
-	case !standing.IsConfirmed():
+func (n *Node) describePendingKeys(localState *membership.LocalState) string {
+	switch due := localState.Ledger.ListDueKeys(n.runtime.Now()); {
+	case len(localState.Unconfirmed) > 0:
+		return fmt.Sprintf("more than %d earlier members have not confirmed the take-over of %d key ranges", quorum.MaxMissing, len(localState.Unconfirmed))
+	case !localState.IsConfirmed():
 		return "too few members have confirmed the node's activation"
 	case len(due) > 0:
 		return fmt.Sprintf("%d key ranges await a comparison with their groups", len(due))
@@ -81,24 +81,24 @@ func (n *Node) describePendingKeys(standing *membership.Standing) string {
 	return ""
 }
 
-func (n *Node) findNotVotingReason(standing *membership.Standing) string {
+func (n *Node) findNotVotingReason(localState *membership.LocalState) string {
 	versionConflict := n.membership.DescribeVersionConflict()
-	switch state := standing.Self.GetState(); {
+	switch state := localState.Self.GetState(); {
 	case n.getDiskFailure() != nil:
 		return "the disk has failed"
 	case versionConflict != "":
 		return api.ReasonNoLease + ": " + versionConflict
 	case state != identity.StateActive && state != identity.StateJoining:
 		return fmt.Sprintf("the node's state is %s", state)
-	case !standing.HasLease(n.runtime.Now()):
+	case !localState.HasLease(n.runtime.Now()):
 		return api.ReasonNoLease + ": " + n.membership.ExplainMissingLease()
 	case state == identity.StateJoining && n.checkCapacity() != nil:
 		return "the node enters no group: its capacity is too small for its certificate"
 	case state == identity.StateJoining:
 		return "the node is joining: it is copying its range"
-	case standing.Ledger.IsCatchingUp():
+	case localState.Ledger.IsCatchingUp():
 		return "the node is catching up with its close groups"
-	case !standing.HasSupport(n.runtime.Now()):
+	case !localState.HasSupport(n.runtime.Now()):
 		return api.ReasonNoSupport
 	}
 	return ""

@@ -16,15 +16,15 @@ const digestPageSize = 512
 // The process should exit afterwards. A node with a failed disk saves what it can, without a seal.
 func (n *Node) Stop() error {
 	sealer := n.membership.GetSealer()
-	n.checkpoints.SaveCheckpoints(n.membership.GetStanding().Retained) // The next start may stay unconfirmed.
+	n.checkpoints.SaveCheckpoints(n.membership.GetLocalState().Retained) // The next start may stay unconfirmed.
 	sealer.EndVotes()
-	n.replication.Store.RefusePuts(n.runtime)
+	n.replication.Replica.Store.RefusePuts(n.runtime)
 	if n.store.FlushCatalog() != nil || n.getDiskFailure() != nil {
 		return n.SaveState()
 	}
 	summary := membership.StoreSummary{Keys: n.digestKeys()}
-	standing := n.membership.GetStanding()
-	for cell := range standing.Ring.SplitCells(standing.Responsibility) {
+	localState := n.membership.GetLocalState()
+	for cell := range localState.Ring.SplitCells(localState.Responsibility) {
 		if n.replication.HasUnfetchableKey(cell.Range) {
 			summary.Lacking = summary.Lacking.Add(cell.Range)
 		}

@@ -57,6 +57,32 @@ func (l *openLog) recordMembers(table []*identity.Member) {
 	}
 }
 
+// recordArrivals adds an entry for each member of table, which is ascending, that can be in a group although its last entry rules that out.
+// It runs between two calls of recordMembers, which would miss a member that joins and leaves meanwhile. It records each member at most once there.
+func (l *openLog) recordArrivals(table []*identity.Member) {
+	index := 0
+	for _, member := range table {
+		if !mayBeInGroup(member) {
+			continue
+		}
+		for index < len(l.members) && l.members[index] != member && l.members[index].Position().Compare(member.Position()) < 0 {
+			index++
+		}
+		if index == len(l.members) || l.members[index].Position() != member.Position() {
+			l.recordChange(nil, member)
+			l.members = slices.Insert(l.members, index, member)
+		} else if !mayBeInGroup(l.members[index]) {
+			l.recordChange(l.members[index], member)
+			l.members[index] = member
+		}
+		index++
+	}
+}
+
+func mayBeInGroup(member *identity.Member) bool {
+	return member.IsPresent() && member.State != identity.StateLeaving
+}
+
 // recordChange adds the entries that lead from previous, which is nil for an absent member, to next.
 func (l *openLog) recordChange(previous, next *identity.Member) {
 	var recordedReach record.RangeSet

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
@@ -50,6 +51,25 @@ func TestOnlyChangesOfStateAreRecorded(t *testing.T) {
 		if actual := log.observeTable(time.Minute, &testCase.next); actual != testCase.isExpected {
 			t.Errorf("%s: a checkpoint is due = %t, expected %t", name, actual, testCase.isExpected)
 		}
+	}
+}
+
+func TestEachArrivalIsRecordedOnceBetweenCheckpoints(t *testing.T) {
+	newMember := func(firstByte byte, state identity.State) *identity.Member {
+		return &identity.Member{Certificate: identity.Certificate{Position: placement.Position{firstByte}}, State: state}
+	}
+	log, stable := newOpenLog(), newMember(2, identity.StateActive)
+	log.observeTable(0, stable, newMember(3, identity.StateLeaving))
+	for _, state := range []identity.State{identity.StateLeaving, identity.StateActive, identity.StateLeaving, identity.StateActive, identity.StateDeparted} {
+		log.recordArrivals([]*identity.Member{newMember(1, state), stable, newMember(3, state), newMember(4, state)})
+	}
+	log.recordMembers([]*identity.Member{stable})
+	actual := ""
+	for content := log.encoder.SignCheckpoint(1).Content; content[4] == 'M'; content = content[binary.BigEndian.Uint32(content):] {
+		actual += fmt.Sprintf("%d=%d ", content[5], content[5+len(placement.Position{})])
+	}
+	if expected := "1=2 3=2 4=2 1=0 3=0 4=0 "; actual != expected {
+		t.Errorf("the entries have the members and states %q, expected %q", actual, expected)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
@@ -79,12 +80,27 @@ func (r *Recorder) run() {
 		hasLease := r.updateLog()
 		r.writeLock.Unlock()
 		if hasLease {
-			sched.Sleep(r.config.Runtime, r.getInterval())
+			r.recordArrivalsUntil(r.config.Runtime.Now().Add(r.getInterval()), changed)
 		} else {
 			changed.Wait(r.getInterval())
 		}
 	}
 	r.setStopCause(nil)
+}
+
+// recordArrivalsUntil returns at deadline. Until then it adds the newcomers of each view to the next checkpoint.
+func (r *Recorder) recordArrivalsUntil(deadline sched.Instant, changed sched.Signal) {
+	var examined *membership.View
+	for runtime := r.config.Runtime; runtime.Now() < deadline && changed.Wait(deadline.Sub(runtime.Now())); {
+		if view := r.config.Membership.GetLocalState().View; view != examined {
+			examined = view
+			r.writeLock.Lock()
+			if r.current != nil {
+				r.current.recordArrivals(r.config.Membership.ListMembers())
+			}
+			r.writeLock.Unlock()
+		}
+	}
 }
 
 // GetStopCause returns why this notary attests nothing although it has a lease. It is nil on any other node.
@@ -157,7 +173,7 @@ func (r *Recorder) listLogs() ([]api.PruneLogFile, error) {
 // updateLog writes a checkpoint if the node has a lease and one is due. The caller holds writeLock.
 func (r *Recorder) updateLog() (hasLease bool) {
 	now, tolerance := r.config.Runtime.Now(), r.config.Network.DepartureTimeout()
-	if !r.config.Membership.GetStanding().HasLease(now) {
+	if !r.config.Membership.GetLocalState().HasLease(now) {
 		return false
 	}
 	var spaceErr error
@@ -195,7 +211,7 @@ func (r *Recorder) updateLog() (hasLease bool) {
 // announceCheckpoint sends the first checkpoint of a log to a few members. Deletions are unverified until their provers
 // have it, and heartbeats take several rounds to reach even those.
 func (r *Recorder) announceCheckpoint(checkpoint proof.NotaryCheckpoint) {
-	view, sentCount := r.config.Membership.GetStanding().View, 0
+	view, sentCount := r.config.Membership.GetLocalState().View, 0
 	for position := range view.Ring.WalkNearestByIdentity(checkpoint.Root) {
 		request := wire.Encode(wire.MethodAnnounceCheckpoint, &checkpoint)
 		r.config.Client.Send(view.GetMember(position), transport.ClassAudit, request, reportTimeout, func(rpc.Reply) {})

@@ -109,7 +109,7 @@ func (r *Reporter) selectCollector() *identity.Member {
 	r.mutex.Lock()
 	previous := r.collector
 	r.mutex.Unlock()
-	view := r.config.Membership.GetStanding().View
+	view := r.config.Membership.GetLocalState().View
 	if previous != nil && view.GetMember(previous.Position()) == previous && r.config.Client.IsConnected(previous) {
 		return previous
 	}

@@ -23,7 +23,7 @@ import (
 
 // Membership is the part of membership.Service that this package calls.
 type Membership interface {
-	GetStanding() *membership.Standing
+	GetLocalState() *membership.LocalState
 	Subscribe() sched.Signal
 	FindSender(identity.PublicKey) *identity.Member
 	ListMembers() []*identity.Member

@@ -101,6 +101,7 @@ func (s *Service) ListDomainWarnings(domain string) []string {
 // listExpectedMembers returns the members that count for balance: those that stay, are about to start or may soon return.
 func (s *Service) listExpectedMembers(next *issuance) (expected []*identity.Certificate) {
 	returnPeriod := s.config.Network.Scale(placement.ReturnPeriod)
+	expected = make([]*identity.Certificate, 0, len(next.members)+len(next.latest))
 	for _, member := range next.members {
 		isStaying := member.State == identity.StateActive || member.State == identity.StateJoining
 		if isStaying && (len(member.Evictions) == 0 || s.config.Table.GetRecordAge(member.Position()) < returnPeriod) {

@@ -41,7 +41,7 @@ func (c *coverageCheck) runStep() (isFinished bool) {
 	if len(c.unasked) == 0 {
 		c.beginRound()
 	}
-	view, deadline := c.config.Membership.GetStanding().View, c.config.Runtime.Now().Add(stepDuration)
+	view, deadline := c.config.Membership.GetLocalState().View, c.config.Runtime.Now().Add(stepDuration)
 	fanout, request := c.config.Client.NewFanout(transport.ClassRepair, queryTimeout), wire.Encode(wire.MethodListUncoveredKeys, &c.marker)
 	for {
 		for len(c.unasked) > 0 && fanout.CountPending() < maxPendingCount && c.config.Runtime.Now() < deadline {
@@ -67,7 +67,7 @@ func (c *coverageCheck) runStep() (isFinished bool) {
 
 func (c *coverageCheck) beginRound() {
 	isListed := map[placement.Position]bool{}
-	for cell := range c.config.Membership.GetStanding().Ring.SplitCells(c.uncovered) {
+	for cell := range c.config.Membership.GetLocalState().Ring.SplitCells(c.uncovered) {
 		for _, position := range cell.Group {
 			if !isListed[position] {
 				isListed[position], c.unasked = true, append(c.unasked, position)

@@ -52,13 +52,13 @@ func New(config Config) *Service {
 }
 
 // checkReady returns an error unless the node's table is current, and has had time to learn of the members that the latest snapshot has missed.
-func (s *Service) checkReady(standing *membership.Standing) error {
+func (s *Service) checkReady(localState *membership.LocalState) error {
 	now, network := s.config.Runtime.Now(), s.config.Network
-	readyAt := standing.GetSnapshot().PreparedAt.Add(2 * network.DepartureTimeout())
+	readyAt := localState.GetSnapshot().PreparedAt.Add(2 * network.DepartureTimeout())
 	switch remaining := readyAt.Sub(s.config.Runtime.WallTime()); {
-	case !standing.HasSupport(now) || now.Sub(standing.LeasedAt) < network.LeaseDuration():
+	case !localState.HasSupport(now) || now.Sub(localState.LeasedAt) < network.LeaseDuration():
 		return fmt.Errorf("the node has not held a lease for the last %v, so its member table may be old", network.LeaseDuration())
-	case len(standing.Unanswered) > 0:
+	case len(localState.Unanswered) > 0:
 		return errors.New("some members have neither answered since the network's recovery nor been declared lost")
 	// A time in the future is from a wrong clock, and must not block later snapshots.
 	case remaining > 0 && remaining <= 2*network.DepartureTimeout():
@@ -72,11 +72,11 @@ func (s *Service) checkReady(standing *membership.Standing) error {
 func (s *Service) PrepareDraft() (api.SnapshotDraft, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	standing := s.config.Membership.GetStanding()
-	if err := s.checkReady(standing); err != nil {
+	localState := s.config.Membership.GetLocalState()
+	if err := s.checkReady(localState); err != nil {
 		return api.SnapshotDraft{}, err
 	}
-	latest, uncovered := standing.GetSnapshot(), record.RangeSet(nil)
+	latest, uncovered := localState.GetSnapshot(), record.RangeSet(nil)
 	if latest.Floor != 0 {
 		if s.check == nil || s.check.marker != latest.Marker {
 			s.check = newCoverageCheck(s.config, latest.Marker)
@@ -100,7 +100,7 @@ func (s *Service) PrepareDraft() (api.SnapshotDraft, error) {
 
 // HandleListUncoveredKeys answers wire.MethodListUncoveredKeys.
 func (s *Service) HandleListUncoveredKeys(marker *retirement.Tenure) transport.Message {
-	uncovered := s.config.Membership.GetStanding().Responsibility.Subtract(s.config.ListCoveredKeys(*marker))
+	uncovered := s.config.Membership.GetLocalState().Responsibility.Subtract(s.config.ListCoveredKeys(*marker))
 	return wire.Encode(wire.StatusOK, &uncovered)
 }
 

@@ -77,9 +77,9 @@ func decodeHeader(body []byte, version uint32) (header, error) {
 // listCheckpoints returns the distinct checkpoints that the proofs cite, in ascending order.
 func (i *Intent) listCheckpoints() (checkpoints []proof.NotaryCheckpoint) {
 	for _, item := range i.Proofs {
-		for _, cited := range item.Checkpoints {
+		for index, cited := range item.Checkpoints {
 			if !slices.Contains(checkpoints, cited) {
-				checkpoints = append(checkpoints, cited)
+				checkpoints = append(slices.Grow(checkpoints, len(item.Checkpoints)-index), cited)
 			}
 		}
 	}
@@ -179,10 +179,11 @@ func decodeIntent(body []byte, file *header) (*Intent, []identity.Certificate, e
 	}
 	var checkpoints []proof.NotaryCheckpoint
 	if file.version >= notaryVersion {
-		for range fields.readByte() {
+		checkpoints = make([]proof.NotaryCheckpoint, fields.readByte())
+		for index := range checkpoints {
 			var encoded [proof.NotaryCheckpointSize]byte
 			fields.readInto(encoded[:])
-			checkpoints = append(checkpoints, proof.DecodeNotaryCheckpoint(encoded))
+			checkpoints[index] = proof.DecodeNotaryCheckpoint(encoded)
 		}
 	}
 	intent.Keys, intent.Digests = make([]record.Key, keyCount), make([]proof.Digest, keyCount)
@@ -219,14 +220,23 @@ func (i *Intent) readProofs(fields *decoder, proofCount int, checkpoints []proof
 		if !cited.IsValidFor(len(checkpoints)) {
 			return fmt.Errorf("bitmap of the checkpoints of proof %d is not valid for %d checkpoints", index, len(checkpoints))
 		}
-		for checkpointIndex, checkpoint := range checkpoints {
-			if cited.Get(checkpointIndex) {
-				item.Checkpoints = append(item.Checkpoints, checkpoint)
-			}
-		}
+		item.Checkpoints = selectCited(checkpoints, cited)
 	}
 	if !slices.Equal(checkpoints, i.listCheckpoints()) {
 		return fmt.Errorf("the %d checkpoints of the intent are not all cited, or not strictly ascending", len(checkpoints))
 	}
 	return nil
+}
+
+// selectCited returns those of checkpoints that cited selects. Most proofs cite all, and share the slice.
+func selectCited(checkpoints []proof.NotaryCheckpoint, cited proof.Bitmap) (selected []proof.NotaryCheckpoint) {
+	if len(checkpoints) > 0 && cited.Count() == len(checkpoints) {
+		return checkpoints
+	}
+	for index, checkpoint := range checkpoints {
+		if cited.Get(index) {
+			selected = append(selected, checkpoint)
+		}
+	}
+	return selected
 }

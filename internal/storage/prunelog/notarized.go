@@ -14,13 +14,17 @@ import (
 )
 
 // defaultWindowBytes bounds the network logs that are in memory together, unless one is larger.
-const defaultWindowBytes = 256 << 20
+// It holds a day of 3 notaries at 40,000 members, so that the files of that day are read again only once.
+const defaultWindowBytes = 576 << 20
 
 // notarization is the part of a verification that compares prune logs with network logs. It loads those one window at
 // a time, and reads again only the files that cite the window or can have one of its heads.
 type notarization struct {
 	*verification
-	pruners map[placement.Position]*prunerSummary
+	// pendingLogs, each with its copies, follow window.
+	pendingLogs [][]sizedSource
+	window      []namedNetworkLog
+	pruners     map[placement.Position]*prunerSummary
 	// outlines has each log that was loaded. last is the one that ends last, and isPresent has its present members.
 	outlines  map[proof.NetworkLogID]namedOutline
 	last      *networklog.Outline
@@ -73,16 +77,11 @@ func (v *verification) listNetworkLogs(sources []source) (logs [][]sizedSource) 
 	return logs
 }
 
-func newNotarization(v *verification, files []*fileSummary) *notarization {
-	n := &notarization{
-		verification: v, pruners: map[placement.Position]*prunerSummary{}, outlines: map[proof.NetworkLogID]namedOutline{},
+func newNotarization(v *verification, logs [][]sizedSource) *notarization {
+	return &notarization{
+		verification: v, pendingLogs: logs, pruners: map[placement.Position]*prunerSummary{}, outlines: map[proof.NetworkLogID]namedOutline{},
 		accusations: map[batchLocation]string{}, isForkReported: map[proof.NetworkLogID]bool{},
 	}
-	for _, file := range files {
-		pruner := n.getPruner(file.header.pruner.Position)
-		pruner.files = append(pruner.files, file)
-	}
-	return n
 }
 
 func (n *notarization) getPruner(position placement.Position) *prunerSummary {
@@ -92,17 +91,32 @@ func (n *notarization) getPruner(position placement.Position) *prunerSummary {
 	return n.pruners[position]
 }
 
-// checkNetworkLogs gives the batches their verdicts, and reports what logs, each with its copies, show to be withheld.
-func (n *notarization) checkNetworkLogs(logs [][]sizedSource) {
-	for len(logs) > 0 && !n.isStopped() {
-		count, totalBytes := 1, logs[0][0].size
-		for ; count < len(logs) && totalBytes+logs[count][0].size <= cmp.Or(n.options.windowBytes, defaultWindowBytes); count++ {
-			totalBytes += logs[count][0].size
+// loadWindow verifies the next window of n.pendingLogs, and sets n.window to its valid and unrevoked logs.
+func (n *notarization) loadWindow() {
+	count, totalBytes := 0, int64(0)
+	for ; count < len(n.pendingLogs); count++ {
+		if totalBytes += n.pendingLogs[count][0].size; count > 0 && totalBytes > cmp.Or(n.options.windowBytes, defaultWindowBytes) {
+			break
 		}
-		window := n.loadWindow(logs[:count])
+	}
+	window := make([]namedNetworkLog, count)
+	n.runInParallel(count, func(index int) { window[index] = n.loadLongestCopy(n.pendingLogs[index]) })
+	n.window, n.pendingLogs = slices.DeleteFunc(window, func(log namedNetworkLog) bool { return log.Log == nil }), n.pendingLogs[count:]
+}
+
+// checkNetworkLogs gives the batches of files their verdicts, and reports what the logs show to be withheld. The first window is loaded.
+func (n *notarization) checkNetworkLogs(files []*fileSummary) {
+	for _, file := range files {
+		pruner := n.getPruner(file.header.pruner.Position)
+		pruner.files = append(pruner.files, file)
+	}
+	for ; !n.isStopped(); n.loadWindow() {
+		n.noteWindow()
 		pruners := slices.Collect(maps.Values(n.pruners))
-		n.runInParallel(len(pruners), func(index int) { n.comparePruner(pruners[index], window) })
-		logs = logs[count:]
+		n.runInParallel(len(pruners), func(index int) { n.comparePruner(pruners[index]) })
+		if n.window = nil; len(n.pendingLogs) == 0 {
+			break
+		}
 	}
 	n.report.NetworkLogCount = len(n.outlines)
 	for location, reason := range n.accusations {
@@ -115,12 +129,9 @@ func (n *notarization) checkNetworkLogs(logs [][]sizedSource) {
 	}
 }
 
-// loadWindow returns those of logs that are valid and not revoked, and keeps what later checks need of them.
-func (n *notarization) loadWindow(logs [][]sizedSource) []namedNetworkLog {
-	window := make([]namedNetworkLog, len(logs))
-	n.runInParallel(len(logs), func(index int) { window[index] = n.loadLongestCopy(logs[index]) })
-	window = slices.DeleteFunc(window, func(log namedNetworkLog) bool { return log.Log == nil })
-	for _, log := range window {
+// noteWindow keeps what later checks need of n.window.
+func (n *notarization) noteWindow() {
+	for _, log := range n.window {
 		n.outlines[log.ID] = namedOutline{log.Outline, log.name}
 		if n.last == nil || networklog.CompareEnds(log.Outline, n.last) > 0 {
 			n.last, n.isPresent = log.Outline, maps.Collect(log.WalkMembers())
@@ -131,7 +142,6 @@ func (n *notarization) loadWindow(logs [][]sizedSource) []namedNetworkLog {
 			}
 		}
 	}
-	return window
 }
 
 // loadLongestCopy verifies the copies of one log. The result is zero if none is valid, or if the notary is revoked.
@@ -184,13 +194,13 @@ func (n *notarization) checkFork(log namedOutline, checkpoint proof.NotaryCheckp
 type prunerComparison struct {
 	*notarization
 	pruner placement.Position
-	window []namedNetworkLog
 	// isFound has each head that the window has of the pruner, and whether it is an entry of a file visited so far.
 	isFound map[proof.LogHead]bool
 }
 
-func (n *notarization) comparePruner(pruner *prunerSummary, window []namedNetworkLog) {
-	c := prunerComparison{notarization: n, pruner: pruner.position, window: window, isFound: map[proof.LogHead]bool{}}
+func (n *notarization) comparePruner(pruner *prunerSummary) {
+	window := n.window
+	c := prunerComparison{notarization: n, pruner: pruner.position, isFound: map[proof.LogHead]bool{}}
 	var headCounts []int64
 	for _, log := range window {
 		for _, head := range log.ListHeads(pruner.position) {

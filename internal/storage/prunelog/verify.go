@@ -150,11 +150,14 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 	}
 	v.signatureWorkers.SetLimit(runtime.GOMAXPROCS(0))
 	v.fetchWorkers.SetLimit(fetchConcurrency)
-	networkLogs := v.listNetworkLogs(sources)
+	notarized := newNotarization(v, v.listNetworkLogs(sources))
+	var loader sync.WaitGroup
+	loader.Go(notarized.loadWindow) // One core parses a log, so the others would wait for it.
 	files := v.checkFiles(groupCopies(sources, v.problems.add))
 	v.checkChains(files)
 	v.checkNonces(files)
-	newNotarization(v, files).checkNetworkLogs(networkLogs)
+	loader.Wait()
+	notarized.checkNetworkLogs(files)
 	v.countDeletions(files)
 	v.report.Notices = v.notices.sort()
 	v.report.RecomputedCount = v.recomputedCount.Load()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -106,6 +107,10 @@ func (i *injection) injectDestruction(ctx context.Context) error {
 		return err
 	}
 	i.recordFault(Fault{Interval: Interval{start, endOfTime}, Certain: Interval{time.Now(), endOfTime}, Effect: EffectStopped})
+	for _, node := range i.nodes {
+		random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
+		i.recoveries.Go(func() { i.observer.recordEviction(i.recoveryContext, node.Position, random) })
+	}
 	return i.recordDisks(ctx, i.nodes, false)
 }
 

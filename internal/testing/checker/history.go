@@ -188,6 +188,7 @@ type event struct {
 	Node       *Node       `json:"node,omitempty"`
 	Operation  *Operation  `json:"operation,omitempty"`
 	Fault      *Fault      `json:"fault,omitempty"`
+	Eviction   *Eviction   `json:"eviction,omitempty"`
 	Sample     *Sample     `json:"sample,omitempty"`
 	Inventory  *Inventory  `json:"inventory,omitempty"`
 	Settlement *Settlement `json:"settlement,omitempty"`
@@ -201,6 +202,7 @@ type History struct {
 	Nodes       []Node
 	Operations  []Operation
 	Faults      []Fault
+	Evictions   []Eviction
 	Samples     []Sample
 	Inventories []Inventory
 	Settlement  *Settlement
@@ -243,6 +245,8 @@ func (h *History) addEvent(next event) {
 		h.Operations = append(h.Operations, *next.Operation)
 	case next.Fault != nil:
 		h.Faults = append(h.Faults, *next.Fault)
+	case next.Eviction != nil:
+		h.Evictions = append(h.Evictions, *next.Eviction)
 	case next.Sample != nil:
 		h.Samples = append(h.Samples, *next.Sample)
 	case next.Inventory != nil:

@@ -43,6 +43,7 @@ func Judge(history *History, logs []PruneLog, clockSkew time.Duration) *Report {
 	j.checkReads()
 	j.checkDisks()
 	j.checkReturns()
+	j.checkEvictions()
 	j.checkFinalDisks()
 	kindCounts := map[string]int{}
 	for _, fault := range history.Faults {

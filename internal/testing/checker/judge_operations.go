@@ -162,7 +162,9 @@ func (j *judge) checkReturns() {
 				absence.Start = fault.Start
 			}
 		}
-		members := j.layout.selectNodes(func(node Hash) bool { return j.isPossibleMember(node, absence) })
+		members := j.layout.selectNodes(func(node Hash) bool {
+			return j.isPossibleMember(node, absence) || j.isAwaitingEviction(node, absence.Start)
+		})
 		for key, savedAt := range j.savedAt {
 			if !savedAt.Before(inventory.ReturnedAt) || !members.isInGroup(inventory.Node, key) {
 				continue

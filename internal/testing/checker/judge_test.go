@@ -75,6 +75,23 @@ func (r *testRun) loseFiles(second float64) {
 		Inventory{Interval: getTestInterval(50, 51), Node: r.nodes[3], Source: SourceDisk})
 }
 
+// evictLate destroys nodes[2] at second 44, so that its eviction is due at 74, and has it evicted at second. nodes[7] then has the record again.
+func (r *testRun) evictLate(second float64) {
+	r.Faults = append(r.Faults, Fault{Interval: Interval{getTestTime(44), endOfTime}, Effect: EffectDeparted, Nodes: r.nodes[2:3]})
+	r.Evictions = []Eviction{{Interval: getTestInterval(second-1, second), Node: r.nodes[2]}}
+	r.Samples = slices.DeleteFunc(r.Samples, func(sample Sample) bool { return sample.Node == r.nodes[2] && sample.Time.After(getTestTime(44)) })
+	r.Settlement.Members = slices.Delete(slices.Clone(r.nodes), 2, 3)
+	r.getFinalDisk(2).Final = false
+	r.getFinalDisk(7).Keys, r.getFinalDisk(7).Scan.Keys = []Hash{r.key}, []Hash{r.key}
+}
+
+// returnSuccessor pauses 3 of the panel of nodes[2] until second 80, and has its successor return from a later pause without the record.
+func (r *testRun) returnSuccessor() {
+	r.addFault(EffectPaused, 70, 80, r.nodes[8], r.nodes[9], r.nodes[7])
+	r.addFault(EffectPaused, 85, 88, r.nodes[7])
+	r.Inventories = append(r.Inventories, Inventory{Interval: getTestInterval(89, 90), Node: r.nodes[7], Source: SourceReturn, ReturnedAt: getTestTime(88)})
+}
+
 func newTestRun() *testRun {
 	data := newCorpus(1, false).generateRecord(0)
 	r := &testRun{History: &History{Header: Header{Seed: 1, Hour: time.Minute}}, key: sha256.Sum256(data)}
@@ -253,6 +270,13 @@ func TestJudge(t *testing.T) {
 
 		{"vote before catch-up", func(r *testRun) { r.getReturn().Keys = nil }, "P7"},
 		{"vote without an unfetchable record", func(r *testRun) { r.getReturn().Keys = nil; r.addFault(EffectPaused, 76, 80, r.nodes[2:5]...) }, ""},
+		{"eviction in time", func(r *testRun) { r.evictLate(74) }, ""},
+		{"late eviction", func(r *testRun) { r.evictLate(76) }, "P7"},
+		{"late eviction with 2 paused signers", func(r *testRun) { r.evictLate(76); r.addFault(EffectPaused, 60, 65, r.nodes[8:]...) }, "P7"},
+		{"late eviction with too few signers", func(r *testRun) { r.evictLate(84); r.addFault(EffectPaused, 60, 65, r.nodes[7:]...) }, ""},
+		{"late eviction after the signers' return", func(r *testRun) { r.evictLate(99); r.addFault(EffectPaused, 60, 65, r.nodes[7:]...) }, "P7"},
+		{"successor votes without the record before the eviction", func(r *testRun) { r.evictLate(95); r.returnSuccessor() }, ""},
+		{"successor votes without the record after the eviction", func(r *testRun) { r.evictLate(84); r.returnSuccessor() }, "P7"},
 		{"member that never votes", func(r *testRun) { r.Settlement.NotVoting = r.nodes[1:2] }, "P7"},
 		{"wiped member that never catches up", func(r *testRun) { r.getFinalDisk(2).Keys = nil; r.addFault(EffectDataLost, 85, 86, r.nodes[2]) }, "P7"},
 	} {

@@ -24,10 +24,15 @@ type timeline struct {
 	faults map[Hash][]Fault
 	// voting holds the spans in which every sample of a node said that it votes.
 	voting map[Hash][]Interval
+	// evictions has the destroyed nodes for whose eviction the checker has polled.
+	evictions map[Hash]Interval
 }
 
 func newTimeline(history *History) *timeline {
-	t := &timeline{header: history.Header, nodes: map[Hash]Node{}, faults: map[Hash][]Fault{}, voting: map[Hash][]Interval{}}
+	t := &timeline{header: history.Header, nodes: map[Hash]Node{}, faults: map[Hash][]Fault{}, voting: map[Hash][]Interval{}, evictions: map[Hash]Interval{}}
+	for _, eviction := range history.Evictions {
+		t.evictions[eviction.Node] = eviction.Interval
+	}
 	for _, node := range history.Nodes {
 		t.nodes[node.Position] = node
 	}

@@ -22,6 +22,8 @@ type Node struct {
 	Members []api.Member
 	// BeforeWrite and BeforeRead, if set, may block, and fail the call by returning an error.
 	BeforeWrite, BeforeRead func(record.Key) error
+	// AdmissionError is the result of CheckAdmission.
+	AdmissionError error
 
 	mutex       sync.Mutex // Protects Status and the fields below.
 	records     map[record.Key]storedRecord
@@ -71,6 +73,9 @@ func (n *Node) ListRevocations() []identity.Member {
 	defer n.mutex.Unlock()
 	return n.revocations
 }
+
+// CheckAdmission implements api.Node.
+func (n *Node) CheckAdmission(int) error { return n.AdmissionError }
 
 // WriteRecord implements api.Node.
 func (n *Node) WriteRecord(item record.Record) (api.WriteResult, error) {

@@ -69,8 +69,7 @@ func TestOutageAfterAnOldDepartureRaisesNoAlarm(t *testing.T) {
 			f.writeRandomRecords(60, 100) // An empty store has no history, which the first start relies on.
 			for _, m := range f.nearest {
 				f.stopNode(m, false)
-				f.writeVersion2Table(m, nil)
-				m.removeCheckpoints()
+				f.downgradeTable(m, versionWithGeneration)
 			}
 			f.restartAndSettle(f.nearest...)
 		},
@@ -201,6 +200,24 @@ func (f *guardFixture) stallNearOldDepartures() *member {
 // No newcomer completes a comparison, and they displace every member that had a checkpoint.
 func TestStalledCellKeepsItsCheckpointsThroughJoins(t *testing.T) {
 	t.Parallel()
+	runGuardTest(t, "newcomers without support", guardMemberCount, func(f *guardFixture) {
+		stopped := f.stallNearOldDepartures()
+		f.addFilter(wire.MethodHeartbeat, func(packet *simnet.Packet, _, receiver *member) {
+			if reply, err := wire.Decode[wire.HeartbeatReply](packet.Message); packet.Request != nil && receiver.index >= guardMemberCount && err == nil {
+				reply.Leased = false
+				packet.Message = wire.Encode(wire.StatusOK, reply)
+			}
+		})
+		for range groupSize {
+			f.startNode(f.admitAtKey())
+		}
+		f.sleep(2 * settleDuration)
+		f.removeFilters()
+		f.sleep(2 * settleDuration)
+		f.startNode(stopped)
+		f.checkConvergence()
+		f.require(f.counts[string(exemptRevocation)] == 0, "the network needed the authority")
+	})
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		stopped := f.stallNearOldDepartures()
 		for range groupSize {

@@ -141,3 +141,27 @@ func TestOnlyALargeCatchUpStepsBack(t *testing.T) {
 		runPlan(t, "large differences"+suffix, 1, (*simulation).countStepBacks, slowCatchUp{ringCount: 1, recordCount: 4, recordSize: 1_100_000, expectedStepBackCount: 1, bufferBytes: bufferBytes})
 	}
 }
+
+func TestPrunerSendsNothingDuringASaturation(t *testing.T) {
+	t.Parallel()
+	runSimpleScript(t, func(s *simulation) {
+		s.startRingNetwork(1, 10, 2*time.Minute)
+		s.writeRandomRecords(50, 100)
+		leaver, requestCount := s.members[1], 0
+		s.round.filters = []*packetFilter{{func(packet *simnet.Packet) {
+			packet.Delay += 600 * time.Millisecond
+			if method := getMethod(packet); method == wire.MethodQueryProver || method == wire.MethodChallenge || method == wire.MethodAwaitProver {
+				requestCount++
+			}
+		}}}
+		s.sleep(time.Minute)
+		s.askToLeave([]*member{leaver})
+		if s.sleep(20 * time.Second); requestCount > 0 {
+			s.fail(checkScript, "pruning caused %d messages behind a queue of 1.2 s, expected none", requestCount)
+		}
+		s.round.filters = nil
+		if !s.waitUntil(30*time.Second, time.Second, func() bool { return !leaver.isServing() || leaver.run.node.GetStatus().RecordCount == 0 }) {
+			s.fail(checkScript, "the leaver has %d records 30 s after the saturation", leaver.run.node.GetStatus().RecordCount)
+		}
+	})
+}

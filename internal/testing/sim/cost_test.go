@@ -9,13 +9,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // runOnQuietNetwork runs script on a converged network with short links, whose entry nodes use path.
-func runOnQuietNetwork(t *testing.T, path replication.WritePath, script func(*simulation)) {
+func runOnQuietNetwork(t *testing.T, path coordinator.WritePath, script func(*simulation)) {
 	t.Helper()
 	result := runScript(1, Options{}, func(s *simulation) {
 		s.startRound()
@@ -38,7 +37,7 @@ func TestPeriodicComparisonFindsARecordThatOneMemberHolds(t *testing.T) {
 	t.Parallel()
 	// While the holder's summaries are lost, comparisons reach a quorum without it. They must not count as exhaustive.
 	for _, lossTimeoutCount := range []time.Duration{0, 6} {
-		runOnQuietNetwork(t, replication.WritePathFanout, func(s *simulation) {
+		runOnQuietNetwork(t, coordinator.WritePathFanout, func(s *simulation) {
 			tracked, timeout := s.createRecord(), s.networkFile.DepartureTimeout()
 			holder, lossEnd := s.listNearest(tracked.Key, s.members)[0], s.scheduler.Now()+lossTimeoutCount*timeout
 			holder.run.process.Go(func() { s.writeRecord(holder, tracked) })
@@ -57,7 +56,7 @@ func TestPeriodicComparisonFindsARecordThatOneMemberHolds(t *testing.T) {
 // writePastSilentForwarder returns an error if the write of data waits until the stall is noticed.
 func writePastSilentForwarder(t *testing.T, data []byte) (symptom error) {
 	const maxLatency = 150 * time.Millisecond // Noticing a stall takes 200 ms.
-	runOnQuietNetwork(t, replication.WritePathForward, func(s *simulation) {
+	runOnQuietNetwork(t, coordinator.WritePathForward, func(s *simulation) {
 		tracked, startedAt := s.trackRecord(record.New(data)), s.scheduler.Now()
 		entry := s.listNearest(tracked.Key, s.members)[groupSize]
 		entry.run.process.Go(func() { s.writeRecord(entry, tracked) })
@@ -87,16 +86,35 @@ func TestForwardedWriteDoesNotWaitForASilentForwarder(t *testing.T) {
 	}
 }
 
-// A record that the forwarder scatters is not hedged. See journal/decisions/cold-connections.md.
-func TestKnownBugLargeWriteWaitsForASilentForwarder(t *testing.T) {
+func TestForwardedLargeWriteDoesNotWaitForASilentForwarder(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "unhedged-large-write", writePastSilentForwarder(t, make([]byte, 2000)))
+	if err := writePastSilentForwarder(t, make([]byte, 2000)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLargeWriteIsNotHedgedWhileItsForwarderAnswersPings(t *testing.T) {
+	t.Parallel()
+	runOnQuietNetwork(t, coordinator.WritePathForward, func(s *simulation) {
+		tracked, forwardCount := s.trackRecord(record.New(make([]byte, 2000))), 0
+		entry := s.listNearest(tracked.Key, s.members)[groupSize]
+		entry.run.process.Go(func() { s.writeRecord(entry, tracked) })
+		s.filterPackets(time.Second, func(packet *simnet.Packet) {
+			if getMethod(packet) == wire.MethodWrite && packet.Request == nil && s.membersByKey[packet.From] == entry {
+				packet.Delay += 300 * time.Millisecond
+				forwardCount++
+			}
+		})
+		if tracked.savedAt == 0 || forwardCount != 1 {
+			t.Errorf("savedAt = %v after %d forwarded writes, expected a success after 1", tracked.savedAt, forwardCount)
+		}
+	})
 }
 
 func TestForwardedLargeRecordReachesOneMember(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "200 kB", guardMemberCount, func(f *guardFixture) {
-		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.tuning.Replication.WritePath = coordinator.WritePathForward
 		f.restartAndSettle(f.members...)
 		data := make([]byte, 200_000)
 		f.operator.FillRandom(data)

@@ -5,14 +5,14 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 // Each member that is told of a difference compares with the whole group.
 func TestDifferenceIsReportedOnlyToTheMemberThatDiffers(t *testing.T) {
 	t.Parallel()
-	runOnQuietNetwork(t, replication.WritePathFanout, func(s *simulation) {
+	runOnQuietNetwork(t, coordinator.WritePathFanout, func(s *simulation) {
 		tracked := s.createRecord()
 		group := s.listNearest(tracked.Key, s.members)
 		entry, lacking := group[0], group[1]

@@ -8,10 +8,11 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -123,6 +124,26 @@ func TestVoteIsCheckedAfterDiskAccess(t *testing.T) {
 	}
 }
 
+func TestCopyProofReportsAGroupThatChangesDuringTheRead(t *testing.T) {
+	t.Parallel()
+	for expected, isChanging := range map[wire.Status]bool{wire.StatusOK: false, wire.StatusViewMismatch: true} {
+		runGuardTest(t, expected.String(), guardMemberCount, func(f *guardFixture) {
+			holder := f.nearest[0]
+			request := wire.Encode(wire.MethodProveCopies, &wire.ProveCopies{Keys: []record.Key{f.saved.Key}, Groups: []placement.GroupID{f.computeGroupID()}})
+			var waitForReply func() transport.Message
+			release := f.blockDisk(holder, storeDirectory, func() { waitForReply = f.startRequest(f.getFarthest(), holder, request) }, memfs.OperationRead)
+			if isChanging {
+				f.announceState(f.nearest[1], identity.StateDeparted, holder)
+			}
+			release()
+			reply, err := wire.Decode[wire.ProveCopiesReply](waitForReply())
+			requireSuccess(err)
+			f.require(wire.Status(reply.Statuses[0]) == expected && reply.MayGiveReceipt.Get(0) != isChanging,
+				"the status is %v with MayGiveReceipt = %t, expected %v", wire.Status(reply.Statuses[0]), reply.MayGiveReceipt.Get(0), expected)
+		})
+	}
+}
+
 // The lookup starts in a view in which the holder may vote absent, and misses because the holder has pruned the record since.
 func TestRecordPrunedDuringLookupIsNotVotedAbsent(t *testing.T) {
 	t.Parallel()
@@ -156,7 +177,7 @@ func TestForwardedReceiptsNeedValidTags(t *testing.T) {
 	for name, isValid := range map[string]bool{"valid": true, "invalid": false} {
 		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
 			entry, tracked := f.getFarthest(), f.createRecordInGroup()
-			f.tuning.Replication.WritePath = replication.WritePathForward
+			f.tuning.Replication.WritePath = coordinator.WritePathForward
 			f.restartAndSettle(entry)
 			f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, _, receiver *member) {
 				if receiver != entry {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -76,7 +76,7 @@ func TestHungDisksDelayNoWriteToAnotherGroup(t *testing.T) {
 func TestForwardedWritesToHungDisksDelayNoOtherGroup(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "forwarded writes to 3 hung disks", guardMemberCount, func(f *guardFixture) {
-		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.tuning.Replication.WritePath = coordinator.WritePathForward
 		f.restartAndSettle(f.getFarthest())
 		err := f.writeBesideHungGroup(time.Second)
 		f.require(err == nil, "%v", err)

@@ -11,7 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/server/node"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
@@ -141,7 +141,7 @@ func (s *simulation) admitWithGrant(position placement.Position, grant identity.
 	m.address, m.disk, m.memory = s.drawAddress(), s.newDisk(), memfs.New(0)
 	terms := identity.TermFields{Serial: uint64(m.index + 1)}.WithGrant(grant)
 	m.certificate = identity.NewRootIssuer(s.authority).IssueCertificate(m.key.Public(), position, s.drawPrefixes(position), terms)
-	if err := membership.CreateFirstStartFile(m.disk.fs, m.memory, m.key); err != nil {
+	if err := statefile.CreateFirstStartFile(m.disk.fs, m.memory, m.key); err != nil {
 		s.fail(CheckStart, "%v: %v", m, err)
 	}
 	m.ringPositions = m.certificate.GetRingPositions()

@@ -48,6 +48,22 @@ func (f *guardFixture) revokeNotaries(notaries []*member) {
 	f.spreadStatements(statements...)
 }
 
+// The newcomer is a member for less than the time between two checkpoints. The delays put it at different phases of that interval.
+func TestDeletionsForABriefMemberAreVerified(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 800 * time.Millisecond, 1600 * time.Millisecond} {
+		runGuardTest(t, "after "+delay.String(), guardMemberCount, func(f *guardFixture) {
+			f.sleep(settleDuration + delay)
+			newcomer := f.joinAtKey()
+			f.require(f.waitUntil(settleDuration, 10*time.Millisecond, func() bool { return f.counts["deletions"] > 0 }), "no member has pruned after a join")
+			f.askToLeave([]*member{newcomer})
+			f.sleep(settleDuration + 2*f.networkFile.DepartureTimeout())
+			report := f.checkAccusations()
+			f.require(report.VerifiedGroupCount == report.DeletionCount, "%d of %d deletions are verified", report.VerifiedGroupCount, report.DeletionCount)
+		})
+	}
+}
+
 func TestPruningContinuesWithoutNotaries(t *testing.T) {
 	t.Parallel()
 	for name, interrupt := range map[string]func(f *guardFixture, notary *member) (restore func()){

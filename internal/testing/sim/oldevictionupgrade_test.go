@@ -2,8 +2,6 @@ package sim
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"hash/crc32"
 	"testing"
 	"time"
@@ -12,8 +10,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -78,12 +74,19 @@ func TestKnownBugUpgradedNewcomersLackAnOldTombstone(t *testing.T) {
 	runKnownBug(t, "upgraded-newcomers-lack-a-tombstone", groupSize, func(f *guardFixture) error { return f.restartAfterGroupTurnover(false) })
 }
 
-// writeVersion2Table replaces the member table and its log on the stopped m by a table in the format of release edc7aa7.
-// That has the same members and complete keys, and the positions in unsettled as its list of recent evictions.
-func (f *guardFixture) writeVersion2Table(m *member, unsettled []placement.Position) {
+// tableVersion is the format of membership/ in an earlier release.
+type tableVersion byte
+
+const (
+	versionWithoutGeneration tableVersion = 2 // edc7aa7
+	versionWithGeneration    tableVersion = 4 // a6acd1e
+)
+
+// downgradeTable replaces the member table, its log and the checkpoints on the stopped m by a table in version, with the same members and complete keys.
+func (f *guardFixture) downgradeTable(m *member, version tableVersion) {
 	const (
-		tableName, logName           = membershipDirectory + "/table", membershipDirectory + "/log"
-		formatVersion, logLengthSize = 2, 4
+		tableName, logName = membershipDirectory + "/table", membershipDirectory + "/log"
+		logLengthSize      = 4
 	)
 	table, err := vfs.ReadFile(m.disk.fs, tableName)
 	requireSuccess(err)
@@ -105,31 +108,29 @@ func (f *guardFixture) writeVersion2Table(m *member, unsettled []placement.Posit
 		members, ledger = append(members, state.Members...), state.Ledger
 	}
 	f.require(len(ledger.PreviouslyComplete) > 0, "%v has saved no complete keys", m)
-	encoded, err := cbor.Marshal(struct {
-		Members     []cbor.RawMessage    `cbor:"1,keyasint"`
-		Established record.RangeSet      `cbor:"2,keyasint"`
-		Unsettled   []placement.Position `cbor:"4,keyasint,omitempty"`
-	}{members, ledger.PreviouslyComplete, unsettled})
+	const membersField, establishedField, ledgerField = 1, 2, 14
+	fields := map[int]any{membersField: members, establishedField: ledger.PreviouslyComplete}
+	if version == versionWithGeneration {
+		fields = map[int]any{membersField: members, ledgerField: voting.Saved{History: ledger.PreviouslyComplete, StoreGeneration: ledger.StoreGeneration}}
+	}
+	encoder, err := cbor.CoreDetEncOptions().EncMode()
 	requireSuccess(err)
-	content := append([]byte{formatVersion}, encoded...)
+	encoded, err := encoder.Marshal(fields)
+	requireSuccess(err)
+	content := append([]byte{byte(version)}, encoded...)
+	m.removeCheckpoints()
 	requireSuccess(m.disk.fs.Remove(logName))
 	requireSuccess(vfs.ReplaceFile(m.disk.fs, tableName, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))))
 }
 
-// upgradeAfterRepairedEviction evicts and repairs a member, and restarts all others with tables of release edc7aa7.
-// With isUnsettled those list the eviction, as they do for 3 departure timeouts after it.
-func (f *guardFixture) upgradeAfterRepairedEviction(isUnsettled bool) error {
+// upgradeAfterRepairedEviction evicts and repairs a member, and restarts all others with tables in version.
+func (f *guardFixture) upgradeAfterRepairedEviction(version tableVersion) error {
 	destroyed := f.nearest[0]
 	f.evictAndRepairMember(destroyed)
 	f.require(!f.hasLossAlarm(), "the eviction of %v alone raised a possible-loss alarm", destroyed)
-	var unsettled []placement.Position
-	if isUnsettled {
-		unsettled = append(unsettled, destroyed.certificate.Position)
-	}
 	for _, m := range f.nearest {
 		f.stopNode(m, false)
-		f.writeVersion2Table(m, unsettled)
-		m.removeCheckpoints()
+		f.downgradeTable(m, version)
 	}
 	f.restartAndSettle(f.nearest...)
 	f.sleep(3 * f.networkFile.DepartureTimeout())
@@ -139,20 +140,20 @@ func (f *guardFixture) upgradeAfterRepairedEviction(isUnsettled bool) error {
 func TestUpgradeAfterASettledEvictionRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
-		err := f.upgradeAfterRepairedEviction(false)
+		err := f.upgradeAfterRepairedEviction(versionWithGeneration)
 		f.require(err == nil, "%v", err)
 	})
 }
 
-func TestKnownBugUpgradeSoonAfterARepairedEviction(t *testing.T) {
+func TestKnownBugUpgradeWithoutAGenerationRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "upgrade-soon-after-an-eviction", groupSize+3, func(f *guardFixture) error { return f.upgradeAfterRepairedEviction(true) })
+	runKnownBug(t, "upgrade-soon-after-an-eviction", groupSize+3, func(f *guardFixture) error { return f.upgradeAfterRepairedEviction(versionWithoutGeneration) })
 }
 
 // The tables of edc7aa7 and 42cce5c have no generation of the store, so an older store/ beside one shows no loss.
-func TestKnownBugUpgradeWithOlderStoresHidesAnEvictedHolder(t *testing.T) {
+func TestUpgradeWithOlderStoresHidesNoEvictedHolder(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "upgrade-with-older-stores", groupSize+3, func(f *guardFixture) error {
+	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
 		tracked, evicted, timeout := f.createRecordInGroup(), f.nearest[0], f.networkFile.DepartureTimeout()
 		f.impair(f.members...)
 		snapshots := map[*member]*memfs.FS{}
@@ -166,18 +167,17 @@ func TestKnownBugUpgradeWithOlderStoresHidesAnEvictedHolder(t *testing.T) {
 		f.checkConvergence()
 		f.stopNode(evicted, false)
 		f.sleep(7 * timeout)
-		tracked.savedAt = 0 // The run's own check would end it.
 		for _, m := range f.nearest[1:] {
 			f.restoreStore(m, snapshots[m])
-			f.writeVersion2Table(m, nil)
-			m.removeCheckpoints()
+			f.downgradeTable(m, versionWithoutGeneration)
 		}
 		f.restartAndSettle(f.nearest[1:]...)
 		f.sleep(2 * timeout)
 		f.require(len(f.listHolders(tracked.Key)) == 1, "the record is on %v, expected only %v", f.listHolders(tracked.Key), evicted)
-		if err := f.readThrough(f.getFarthest(), tracked.Key); errors.Is(err, api.ErrNotFound) {
-			return fmt.Errorf("%w while the evicted %v has the record", err, evicted)
-		}
-		return nil
+		f.requireReads(f.getFarthest(), tracked.Key, 0, api.ErrUnavailable)
+		f.startNode(evicted)
+		f.checkConvergence()
+		f.requireReads(f.getFarthest(), tracked.Key, 0, nil)
+		f.requireReads(f.getFarthest(), f.createRecordInGroup().Key, 0, api.ErrNotFound)
 	})
 }

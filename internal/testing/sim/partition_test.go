@@ -185,3 +185,23 @@ func TestPingsAcrossPartitionDoNotSplitTheNetwork(t *testing.T) {
 	t.Parallel()
 	runSimpleScript(t, (*simulation).evictSupportersThatAnswerPings)
 }
+
+// 12 of 28 founders are cut off, and 11 of them are evicted. The last keeps its lease on their grants, and is then the only silent member.
+func TestOnlySilentMemberIsNotEvictedWithALease(t *testing.T) {
+	t.Parallel()
+	runSimpleScript(t, func(s *simulation) {
+		stale, ring := []int{1, 3, 5, 7, 9, 12, 15, 18, 20, 23, 25, 27}, placement.SpreadPositions(28)
+		for index := range ring {
+			s.redrawPosition(ring, index, stale, 0, 5)
+		}
+		s.redrawPosition(ring, stale[0], stale, 11, 11)
+		s.startNetworkAt(ring, time.Minute)
+		s.sleep(2 * s.networkFile.LeaseDuration())
+		s.separateMembers(stale)
+		s.sleep(8 * s.networkFile.DepartureTimeout())
+		activeCount, lacksLease := s.members[0].run.node.GetStatus().ActiveMemberCount, s.members[stale[0]].run.node.GetStatus().LacksLease
+		if expected := len(ring) - len(stale) + 1; activeCount != expected || lacksLease {
+			s.fail(checkScript, "%d members are active and LacksLease = %t, expected %d with the lease holder", activeCount, lacksLease, expected)
+		}
+	})
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -52,7 +52,7 @@ func TestPublicKeyInFirstStartStartsNoNetwork(t *testing.T) {
 		saved := f.saveDenseRecords()[0]
 		f.removeMemberTables(f.members)
 		for _, m := range founders {
-			requireSuccess(vfs.ReplaceFile(m.disk.fs, membership.FirstStartFile, fmt.Appendln(nil, m.key.Public())))
+			requireSuccess(vfs.ReplaceFile(m.disk.fs, statefile.FirstStartFile, fmt.Appendln(nil, m.key.Public())))
 			f.startNode(m)
 		}
 		f.sleep(500 * time.Millisecond)

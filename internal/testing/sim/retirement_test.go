@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -185,21 +186,26 @@ func TestNewcomersEvictALostMemberInAnAgedNetwork(t *testing.T) {
 		f.sleep(f.networkFile.LeaseDuration())
 		f.retireAndReplace([]*member{lost}, 0, 20)
 	})
-	runGuardTest(t, "too many to need no witnesses", 12, func(f *guardFixture) {
+	runGuardTest(t, "3 lost members keep 3 grantors on their panels", 12, func(f *guardFixture) {
 		f.ageNetwork(4 * waveCount)
 		f.sleep(f.networkFile.LeaseDuration())
-		f.retireAndReplace(f.members[:3], 0, 24)
+		f.retireAndReplace(f.members[:3], 0, 11)
 	})
 }
 
-// Every member that has had a heartbeat from the lost one forgets that.
-func TestLostMemberIsEvictedWithoutItsGrantors(t *testing.T) {
+// Every member that has had a heartbeat from the lost one forgets that. It could then be running behind a partition, with the grants of retired members.
+func TestKnownBugLostMemberOutlastsItsGrantors(t *testing.T) {
 	t.Parallel()
 	for name, removeGrantors := range map[string]func(f *guardFixture, grantors []*member){
 		"they leave": func(f *guardFixture, grantors []*member) {
 			f.startNewcomers(groupSize + 1)
 			f.sleep(settleDuration)
 			f.askToLeave(grantors)
+		},
+		"newcomers displace them": func(f *guardFixture, _ []*member) {
+			for point := range byte(panelSize) {
+				f.startNode(f.admitMember(sha256.Sum256(append(f.members[0].certificate.Position[:], point+1))))
+			}
 		},
 		"their disks are replaced in turn": func(f *guardFixture, grantors []*member) {
 			for _, m := range grantors {
@@ -209,33 +215,21 @@ func TestLostMemberIsEvictedWithoutItsGrantors(t *testing.T) {
 			}
 		},
 	} {
-		runGuardTest(t, name, 9, func(f *guardFixture) {
-			f.ageNetwork(4 * waveCount)
-			lost := f.members[0]
-			f.destroyMember(lost)
-			removeGrantors(f, slices.Clone(f.members[1:]))
-			f.checkConvergence()
-			f.require(f.counts[string(exemptRevocation)] == 0, "the network needed the authority")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runKnownBug(t, "lost-members-stay-active", 9, func(f *guardFixture) error {
+				f.ageNetwork(4 * waveCount)
+				lost := f.members[0]
+				f.destroyMember(lost)
+				removeGrantors(f, slices.Clone(f.members[1:]))
+				f.sleep(6 * f.networkFile.DepartureTimeout())
+				state := f.getKnownState(f.members[len(f.members)-1], lost)
+				f.revokeMembers([]*member{lost})
+				if f.checkConvergence(); state == identity.StateActive {
+					return fmt.Errorf("%v is active until its revocation, expected an eviction", lost)
+				}
+				return nil
+			})
 		})
 	}
-}
-
-func TestKnownBugThreeLostMembersOutlastTheirGrantors(t *testing.T) {
-	t.Parallel()
-	runKnownBug(t, "lost-members-stay-active", guardMemberCount, func(f *guardFixture) error {
-		f.ageNetwork(4 * waveCount)
-		lost, grantors := f.members[:3], f.members[3:]
-		for _, m := range lost {
-			f.destroyMember(m)
-		}
-		f.removeMemberTables(grantors[:4])
-		f.restartAndSettle(grantors[:4]...)
-		f.removeMemberTables(grantors[4:7])
-		f.restartAndSettle(grantors[4:7]...)
-		f.sleep(6 * f.networkFile.DepartureTimeout())
-		if count := grantors[0].run.node.GetStatus().ActiveMemberCount; count > len(grantors) {
-			return fmt.Errorf("%d members are active, expected %d", count, len(grantors))
-		}
-		return nil
-	})
 }

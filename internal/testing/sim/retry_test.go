@@ -35,3 +35,25 @@ func TestWriteRetriesABrieflyUnconfirmedMemberBeforeItWaitsForPausedOnes(t *test
 		f.require(isDone && err == nil && hasRefused, "after 500 ms, isDone = %t with error %v, and hasRefused = %t", isDone, err, hasRefused)
 	})
 }
+
+// A member that has resumed is up, but gives no receipt until it has compared its cells.
+func TestWriteOutlastsTheCatchUpOfItsFifthMember(t *testing.T) {
+	t.Parallel()
+	const catchUpDuration, maxRoundCount = 12 * time.Second, 30
+	runGuardTest(t, "2 silent", guardMemberCount, func(f *guardFixture) {
+		entry, caughtUpAt, roundCount := f.getFarthest(), f.scheduler.Now()+catchUpDuration, 0
+		f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, sender, _ *member) {
+			switch {
+			case packet.Request == nil:
+			case sender == f.nearest[0] || sender == f.nearest[1]:
+				packet.Message = wire.StatusNoReply.NewReply()
+			case sender == f.nearest[2] && f.scheduler.Now() < caughtUpAt:
+				packet.Message = wire.StatusNotVoting.NewReply()
+				roundCount++
+			}
+		})
+		elapsed, err := f.measureWrite(entry, f.createRecordInGroup().Record)
+		f.require(err == nil && elapsed >= catchUpDuration && roundCount <= maxRoundCount,
+			"WriteRecord returned %v after %v and %d failed rounds, expected a success after %v and at most %d", err, elapsed, roundCount, catchUpDuration, maxRoundCount)
+	})
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
@@ -121,8 +121,8 @@ func (s *simulation) drawTuning() {
 	s.tuning.Store.SegmentBytes = drawOne[int64](s, 0, 16<<10)
 	s.tuning.Replication.StepBytes = drawOne[int64](s, 0, 0, 1000)
 	s.tuning.Replication.CacheBytes = drawOne(s, 0, -1, -1, -1)
-	s.tuning.Replication.WritePath = drawOne(s, "", "", "", "", replication.WritePathForward)
-	s.tuning.Replication.AlwaysRelayMisses = s.tuning.Replication.WritePath == replication.WritePathForward
+	s.tuning.Replication.WritePath = drawOne(s, "", "", "", "", coordinator.WritePathForward)
+	s.tuning.Replication.AlwaysRelayMisses = s.tuning.Replication.WritePath == coordinator.WritePathForward
 	s.tuning.Replication.PartBytes = drawOne(s, 0, 48, 1024)
 	s.tuning.Prune.BatchCount = drawOne(s, 0, 0, 2)
 	s.tuning.Prune.ChallengeAll = s.drawChance(0.1)

@@ -13,7 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -121,7 +121,7 @@ func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
 		}, voting.DiskSuspect},
 		"disk from before the first start": {func(f *guardFixture, m *member) {
 			unused := memfs.New(1)
-			requireSuccess(membership.CreateFirstStartFile(unused, m.memory, m.key))
+			requireSuccess(statefile.CreateFirstStartFile(unused, m.memory, m.key))
 			f.restoreSnapshot(m, unused)
 		}, voting.DiskSuspect},
 		"older store": {func(f *guardFixture, m *member) {
@@ -258,9 +258,9 @@ func TestCopiesOfNewFoundersDoNotHideAStoppedHolder(t *testing.T) {
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		err := f.readAfterRestoreOfOthers(func(index int) *memfs.FS {
 			backup := memfs.New(1)
-			requireSuccess(membership.CreateFirstStartFile(backup, f.nearest[index].memory, f.nearest[index].key))
-			content, err := vfs.ReadFile(backup, membership.FirstStartFile)
-			requireSuccess(errors.Join(err, vfs.ReplaceFile(backup, membership.FirstStartFile, content)))
+			requireSuccess(statefile.CreateFirstStartFile(backup, f.nearest[index].memory, f.nearest[index].key))
+			content, err := vfs.ReadFile(backup, statefile.FirstStartFile)
+			requireSuccess(errors.Join(err, vfs.ReplaceFile(backup, statefile.FirstStartFile, content)))
 			return backup
 		})
 		f.require(err == nil, "%v", err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -55,17 +56,25 @@ func TestProvisionalCopyStopsWithTheSilence(t *testing.T) {
 	t.Parallel()
 	runDeferralTest(t, "3 paused holders", func(f *guardFixture, _, successor *member) {
 		var resumes []func()
-		queryCount := 0
+		var polled record.Range
+		hasStartedCopy := false
 		f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, sender, receiver *member) {
-			// The first query is the poll, and the second that of the first part.
-			if packet.Request == nil && sender == successor && receiver == f.nearest[3] {
-				queryCount++
+			request, err := wire.Decode[wire.Summarize](packet.Message)
+			if err != nil || packet.Request != nil || sender != successor || receiver != f.nearest[3] {
+				return
+			}
+			for _, query := range request.Queries {
+				if query.RemainingDelay > 0 && query.Range.Contains(f.saved.Key) {
+					polled = query.Range
+				} else if query.Range.First == polled.First && query.Range.Last.Compare(polled.Last) < 0 { // It is the first part of that cell.
+					hasStartedCopy = true
+				}
 			}
 		})
 		for _, holder := range f.nearest[:3] {
 			resumes = append(resumes, f.pauseNode(holder))
 		}
-		f.require(f.waitUntil(f.networkFile.DepartureTimeout()*3/4, time.Millisecond, func() bool { return queryCount > 1 }), "%v has started no copy", successor)
+		f.require(f.waitUntil(f.networkFile.DepartureTimeout()*3/4, time.Millisecond, func() bool { return hasStartedCopy }), "%v has started no copy", successor)
 		for _, resume := range resumes {
 			resume()
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -50,7 +50,7 @@ func TestLatencyIsNotMeasuredAsAFullLink(t *testing.T) {
 		})
 	}
 	runGuardTest(t, "forwarded writes", guardMemberCount, func(f *guardFixture) {
-		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.tuning.Replication.WritePath = coordinator.WritePathForward
 		f.restartAndSettle(f.getFarthest())
 		f.delayStoreOperation(memfs.OperationSync, time.Second)
 		startedAt := f.scheduler.Now()

@@ -10,7 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -130,7 +130,7 @@ func TestTwiceTheLoadGivesSteadyThroughputAndEarlyRefusals(t *testing.T) {
 	}
 	runGuardTest(t, "one processor behind 12 gateways", guardMemberCount, func(f *guardFixture) {
 		const writesPerSecond, packetsPerWrite = 40, 2 * groupSize
-		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.tuning.Replication.WritePath = coordinator.WritePathForward
 		f.enlargeDisks()
 		processor := sharedProcessor{packetCost: time.Second / (writesPerSecond * packetsPerWrite)}
 		f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, _, _ *member) { processor.delayPacket(packet) })
@@ -144,7 +144,7 @@ func TestTwiceTheLoadGivesSteadyThroughputAndEarlyRefusals(t *testing.T) {
 			return err
 		})
 	})
-	for _, path := range []replication.WritePath{replication.WritePathFanout, replication.WritePathForward} {
+	for _, path := range []coordinator.WritePath{coordinator.WritePathFanout, coordinator.WritePathForward} {
 		runGuardTest(t, "disks behind 5 gateways, "+string(path), guardMemberCount, func(f *guardFixture) {
 			const writesPerSecond = 25
 			f.tuning.Replication.WritePath = path

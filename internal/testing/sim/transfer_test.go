@@ -39,7 +39,11 @@ func (f *guardFixture) useDistantLinks() {
 
 // createLargeRecord returns a record with the same close group as the saved one.
 func (f *guardFixture) createLargeRecord() *trackedRecord {
-	data := make([]byte, largeRecordSize)
+	return f.createRecordOfSize(largeRecordSize)
+}
+
+func (f *guardFixture) createRecordOfSize(size int) *trackedRecord {
+	data := make([]byte, size)
 	for f.operator.FillRandom(data); ; f.operator.FillRandom(data[:8]) {
 		item := record.New(data)
 		if !slices.ContainsFunc(f.listNearest(item.Key, f.nearest)[:groupSize], func(m *member) bool { return !slices.Contains(f.getGroup(), m) }) {

@@ -13,7 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replication"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -74,7 +74,7 @@ func TestForwardedWriteIsChargedToItsUploader(t *testing.T) {
 	runGuardTest(t, "limited forwarder", guardMemberCount, func(f *guardFixture) {
 		forwarder := f.joinWithAllowance(placement.Position(f.saved.Key))
 		entry, meteringCount := f.getFarthest(), 0
-		f.tuning.Replication.WritePath = replication.WritePathForward
+		f.tuning.Replication.WritePath = coordinator.WritePathForward
 		f.restartAndSettle(entry)
 		var forwarded []transport.Message
 		f.addFilter(wire.MethodWrite, func(packet *simnet.Packet, sender, _ *member) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,18 +14,22 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 )
 
-const (
-	// ListenAddress selects a free port on the loopback interface.
-	ListenAddress = "/ip4/127.0.0.1/tcp/0"
-	pushTimeout   = time.Minute
-)
+const pushTimeout = time.Minute
+
+// FormatAddress returns the multiaddress of a TCP port on Config.Host. Port 0 selects a free one.
+func (p *Population) FormatAddress(port int) string {
+	if p.config.Host.Is6() {
+		return fmt.Sprintf("/ip6/%s/tcp/%d", p.config.Host, port)
+	}
+	return fmt.Sprintf("/ip4/%s/tcp/%d", p.config.Host, port)
+}
 
 // hostSet is the sockets of a population.
 type hostSet struct {
-	table      *membership.SharedTable
+	table      *membertable.SharedTable
 	transports map[placement.Position]*p2p.Transport
 	// contact has a transport. It is the node's bootstrap peer, and pushes the records.
 	contact         *identity.Member
@@ -38,7 +43,7 @@ type hostSet struct {
 
 // startHosts starts a transport for each of active that gets the node's heartbeats.
 func startHosts(p *Population, active []*identity.Member) (*hostSet, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(p.config.Host, 0).String())
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +54,7 @@ func startHosts(p *Population, active []*identity.Member) (*hostSet, error) {
 	}()
 	h := &hostSet{
 		table: p.table, transports: map[placement.Position]*p2p.Transport{}, silentListener: listener,
-		silentAddresses: []string{fmt.Sprintf("/ip4/127.0.0.1/tcp/%d", listener.Addr().(*net.TCPAddr).Port)},
+		silentAddresses: []string{p.FormatAddress(listener.Addr().(*net.TCPAddr).Port)},
 	}
 	targets := p.listHeartbeatTargets()
 	for _, member := range active {
@@ -57,7 +62,7 @@ func startHosts(p *Population, active []*identity.Member) (*hostSet, error) {
 			continue
 		}
 		host, err := p2p.New(p2p.Config{
-			Key: p.deriveKey(member.Certificate.GetSerial()), Network: p.Network.Authority, ListenAddresses: []string{ListenAddress},
+			Key: p.deriveKey(member.Certificate.GetSerial()), Network: p.Network.Authority, ListenAddresses: []string{p.FormatAddress(0)},
 		})
 		if err != nil {
 			return nil, errors.Join(err, h.close())

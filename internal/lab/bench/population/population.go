@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,7 +17,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 )
 
@@ -36,6 +38,8 @@ type Config struct {
 	ReturnFraction float64
 	// SnapshotCount is the age of the network in daily snapshots, at least 2.
 	SnapshotCount int
+	// Host is the local IP address of every member.
+	Host netip.Addr
 }
 
 // Population is the members of a network, apart from the node under test. One goroutine calls its methods.
@@ -48,7 +52,7 @@ type Population struct {
 	config    Config
 	authority identity.PrivateKey
 	random    *rand.Rand
-	table     *membership.SharedTable
+	table     *membertable.SharedTable
 	hosts     *hostSet
 	// serials has the serial of each active member, which determines its key. activeRing has those members.
 	serials    map[placement.Position]uint64
@@ -64,7 +68,7 @@ type Population struct {
 // Start signs the records of every member, and starts the transports. The caller must call Close.
 func Start(config Config) (*Population, error) {
 	p := &Population{
-		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), table: membership.NewSharedTable(),
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), table: membertable.NewSharedTable(),
 		serials: map[placement.Position]uint64{}, floor: uint64(config.SnapshotCount-2) * identity.EraLength,
 	}
 	p.authority = p.deriveKey(0)
@@ -172,7 +176,7 @@ func (p *Population) signMember(member *identity.Member) {
 // listHeartbeatTargets returns the panel of the node, and its two neighbors in the order of identities.
 func (p *Population) listHeartbeatTargets() []placement.Position {
 	position := p.NodeCertificate.Position
-	return append(membership.SelectPanel(p.activeRing, position), p.activeRing.ListNeighbors(placement.NewRingPositions(position, ""), 1)...)
+	return append(memberview.SelectPanel(p.activeRing, position), p.activeRing.ListNeighbors(placement.NewRingPositions(position, ""), 1)...)
 }
 
 // ReplaceMember pushes to the node the eviction of a member without a transport, and then each record of a join or a return.
@@ -236,7 +240,7 @@ func (p *Population) evictMember() *identity.Member {
 // signEviction adds the votes of the present panel of evicted.
 func (p *Population) signEviction(evicted *identity.Member) {
 	message := evicted.BuildEvictionMessage(p.Network.Authority)
-	for _, signer := range membership.SelectPanel(p.activeRing, evicted.Position()) {
+	for _, signer := range memberview.SelectPanel(p.activeRing, evicted.Position()) {
 		evicted.Evictions = append(evicted.Evictions, identity.EvictionVote{Signer: signer, Signature: p.deriveKey(p.serials[signer]).Sign(message)})
 	}
 }

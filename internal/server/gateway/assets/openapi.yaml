@@ -5,7 +5,8 @@ info:
   description: >-
     The HTTP interface of a Fenwick node. Every GET also answers HEAD. If the gateway has a token, every other method
     needs one, except for a small check; if it has none, only the node's user may use them, on loopback. A named token
-    may upload, check and get receipts.
+    may upload, check and get receipts. A named token, or an address that may not write, gets 429 above these rates per second
+    (with their bursts): 20,000 keys (40,000) in batches, confirmations and checks, 2,000 receipts (4,096), and 100 CAR files (200).
 paths:
   /v1/records:
     post:

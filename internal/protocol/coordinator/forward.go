@@ -1,0 +1,221 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+)
+
+const (
+	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
+	forwardingMemberCount = 200
+	// maxForwardCount bounds the forwarded attempts of one write.
+	maxForwardCount      = 2
+	minForwardHedgeDelay = 50 * time.Millisecond
+	// forwardTimeout leaves the entry node the time for one attempt of its own.
+	forwardTimeout = RequestTimeout - firstAttemptTimeout
+)
+
+// WritePath selects how an entry node sends a record to its close group.
+type WritePath string
+
+// The write paths.
+const (
+	WritePathFanout  WritePath = "fanout"
+	WritePathForward WritePath = "forward"
+)
+
+// forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
+func (s *Writer) forwardWrite(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+	if !s.shouldForward(s.Membership.GetLocalState().View, item) {
+		return nil, nil
+	}
+	if len(item.Data) > s.getWholeSizeLimit() { // Its time on the link would be taken for a standing queue.
+		return s.tryForwarders(item, deadline, s.probeForwarder)
+	}
+	ticket, err := s.forwards.AdmitRequest(len(item.Data), getAdmissionDeadline(deadline))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+	}
+	defer ticket.Close()
+	receipts, err := s.tryForwarders(item, deadline, func(*identity.Member, *flow.Ticket) func() bool { return ticket.TryHedge })
+	if len(receipts) >= quorum.Write {
+		ticket.Complete()
+	}
+	return receipts, err
+}
+
+// hedgePolicy is called once a write has been sent to forwarder. tryHedge reports whether that write, which is late, may go to a second member.
+type hedgePolicy func(forwarder *identity.Member, uplinkTicket *flow.Ticket) (tryHedge func() bool)
+
+// probeForwarder is the hedgePolicy of large records, whose transfer can outlast the hedge delay. A ping overtakes the record,
+// so only a forwarder that has not answered it gets a hedge.
+func (s *Writer) probeForwarder(forwarder *identity.Member, uplinkTicket *flow.Ticket) (tryHedge func() bool) {
+	var hasAnswered atomic.Bool
+	s.Client.Send(forwarder, transport.ClassControl, wire.MethodPing.NewRequest(), firstAttemptTimeout, func(reply rpc.Reply) {
+		hasAnswered.Store(reply.GetStatus() != wire.StatusNoReply)
+	})
+	return func() bool { return !hasAnswered.Load() && uplinkTicket.TryHedge() }
+}
+
+// tryForwarders tries another member after a stalled or overloaded one or a view mismatch, because a direct write would cost up to 7 handshakes.
+func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepareHedge hedgePolicy) ([]wire.Receipt, error) {
+	var overloaded *identity.Member
+	for range maxForwardCount {
+		view := s.Membership.GetLocalState().View
+		if !s.shouldForward(view, item) {
+			return nil, nil
+		}
+		group := view.Ring.FindGroup(item.Key)
+		members, _ := s.RankMembers(view.GetMembers(group))
+		if members[0] == overloaded {
+			members = append(members[1:], overloaded)
+		}
+		ticket, err := s.uplink.AdmitMessage(len(item.Data), getAdmissionDeadline(deadline))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+		}
+		s.Stage.YieldUplink(len(item.Data))
+		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
+		header.Origin, header.Verifier = s.SignOrigin(item.Key, members), s.Key.Public()
+		reply := s.callForwarders(members, header, item.Data, ticket, deadline, prepareHedge)
+		if reply.GetStatus() != wire.StatusNoReply {
+			ticket.Complete()
+		}
+		ticket.Close()
+		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
+			return s.verifyReceipts(&header, members, forwarded.Receipts), nil
+		}
+		tableSync := s.Membership.SyncTableOnMismatch(reply)
+		switch {
+		case reply.GetStatus() == wire.StatusNoCredit && overloaded != nil:
+			return nil, fmt.Errorf("%w: %d members of its group have refused to forward it, because their links or the group's disks are overloaded",
+				api.ErrBusy, maxForwardCount)
+		case reply.GetStatus() == wire.StatusNoCredit:
+			overloaded = reply.Peer
+		case tableSync != nil:
+			tableSync.Wait(maxRetryDelay)
+		case !s.Client.GetHealth(reply.Peer).IsStalled:
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// handleForwardedWrite writes data to group for another node. It makes one attempt, so that node has the retries and the errors.
+func (s *Writer) handleForwardedWrite(view *membership.View, group placement.Group, header wire.Write, data []byte) transport.Message {
+	item, deadline := record.Record{Key: header.Key, Data: data}, s.Runtime.Now().Add(forwardTimeout)
+	isLarge := len(data) > s.getWholeSizeLimit()
+	ticket, err := s.admitWrite(item, isLarge, getAdmissionDeadline(deadline))
+	if errors.Is(err, api.ErrBusy) {
+		return wire.StatusNoCredit.NewReply()
+	} else if err != nil {
+		return wire.StatusBusy.NewReply()
+	}
+	defer ticket.Close()
+	current := &attempt{group: group, resendDeadline: deadline, queuedDeadline: deadline, ticket: ticket, isScattered: isLarge}
+	if isLarge {
+		scatter, isDelivered := s.scatterRecord(item, deadline, ticket, header.SilentForwarder)
+		if ticket.ReleaseLink(); !isDelivered || scatter.Size == 0 {
+			return wire.StatusIncomplete.NewReply()
+		}
+		header.Scatter = scatter
+	}
+	header.Mode, current.deadline = wire.WriteTagged, s.Runtime.Now().Add(firstAttemptTimeout)
+	receipts := s.collectReceipts(view, current, header, data)
+	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
+		return wire.StatusNoCredit.NewReply()
+	}
+	if len(receipts) >= quorum.Write {
+		ticket.Complete()
+	}
+	return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
+}
+
+// callForwarders sends header and data to the first of members, and returns the first reply. It also goes to the second member
+// if the first neither replies nor reports that it has the record, because noticing a paused forwarder takes 200 ms or more.
+func (s *Writer) callForwarders(members []*identity.Member, header wire.Write, data []byte, ticket *flow.Ticket, deadline sched.Instant, prepareHedge hedgePolicy) rpc.Reply {
+	request := buildWholeWrite(header, data)
+	var runningCount atomic.Int32
+	request.OnSlowHandler = func(isRunning bool) {
+		if isRunning {
+			runningCount.Add(1)
+			ticket.Complete() // The forwarder admits the record to its own link.
+		} else {
+			runningCount.Add(-1)
+		}
+	}
+	// Under overload, a second request for a forwarder that is merely slow would double the load. So both waits follow the usual latency.
+	lateDelay := 4 * s.Client.GetWriteLatency()
+	timeout, hedgeDelay := min(max(retryTimeout, lateDelay), RequestTimeout/3), max(minForwardHedgeDelay, lateDelay)
+	fanout := s.Client.NewFanout(transport.ClassWrite, RequestTimeout)
+	fanout.Send(members[0], request)
+	tryHedge := prepareHedge(members[0], ticket)
+	hedgeDelay += s.estimateDialTime(members[0])
+	if len(members) > 1 && hedgeDelay < timeout {
+		if reply, ok := fanout.ReceiveUnlessStalled(hedgeDelay); ok {
+			return reply
+		}
+		if runningCount.Load() == 0 && tryHedge() || s.Client.GetHealth(members[0]).IsStalled {
+			header.SilentForwarder = new(members[0].Position())
+			request.Header = buildWholeWrite(header, nil).Header
+			fanout.Send(members[1], request)
+		}
+		timeout -= hedgeDelay
+	}
+	for ; timeout > 0; timeout = fanout.LimitOptionalWait(min(firstAttemptTimeout, deadline.Sub(s.Runtime.Now()))) {
+		if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+			return reply
+		}
+		if runningCount.Load() == 0 {
+			break
+		}
+	}
+	return rpc.Reply{Peer: members[0], Message: wire.StatusNoReply.NewReply()}
+}
+
+// shouldForward is false if the node writes item directly.
+func (s *Writer) shouldForward(view *membership.View, item record.Record) bool {
+	path := s.Options.WritePath
+	if path == WritePathFanout || path != WritePathForward && view.Ring.Len() <= forwardingMemberCount {
+		return false
+	}
+	// A larger record would take longer on one connection than the handshakes that it saves. See journal/decisions/cold-connections.md.
+	_, scaledSize := s.choosePartSize()
+	if len(item.Data) > max(2*scaledSize, replica.SmallRecordSize) || view.Revocations.FindHolders(item.Key).GetWriteQuorum() > quorum.Write {
+		return false
+	}
+	group := view.Ring.FindGroup(item.Key)
+	if len(group) == 0 || group.Contains(view.Self.Position()) {
+		return false
+	}
+	return path == WritePathForward || slices.ContainsFunc(view.GetMembers(group), func(member *identity.Member) bool { return !s.Client.IsConnected(member) })
+}
+
+// verifyReceipts returns one valid receipt for header from each of members that has one in candidates.
+func (s *Writer) verifyReceipts(header *wire.Write, members []*identity.Member, candidates []wire.Receipt) (receipts []wire.Receipt) {
+	message := replica.BuildReceiptMessage(s.Network, header)
+	for _, member := range members {
+		index := slices.IndexFunc(candidates, func(receipt wire.Receipt) bool { return receipt.Member == member.Position() })
+		if index >= 0 && s.Authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag) {
+			receipts = append(receipts, candidates[index])
+		}
+	}
+	return receipts
+}

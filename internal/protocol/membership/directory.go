@@ -1,0 +1,289 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/rules/lease"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// memberDirectory owns the member table, and answers queries about it under the mutex.
+type memberDirectory struct {
+	*nodeContext
+	state *stateStore
+
+	// mutex protects the fields below.
+
+	table      membertable.Table
+	tableState lifecycle.TableState
+	// isFounder and recovery belong to the generation of table.
+	isFounder map[placement.Position]bool
+	recovery  recoveryProgress
+	// firstTableSaved is not nil while the next lease waits for the save of a table that has just been established.
+	firstTableSaved sched.Signal
+}
+
+func indexFounders(network *identity.Network) map[placement.Position]bool {
+	isFounder := map[placement.Position]bool{}
+	for index := range network.Founders {
+		isFounder[network.Founders[index].Position()] = true
+	}
+	return isFounder
+}
+
+func (d *memberDirectory) listRevocations(publicKey identity.PublicKey) []*identity.Member {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.ListRevocations(publicKey)
+}
+
+// IsKeyStolen reports whether the authority has revoked a certificate of publicKey as stolen.
+func (d *memberDirectory) IsKeyStolen(publicKey identity.PublicKey) bool {
+	return slices.ContainsFunc(d.listRevocations(publicKey), func(member *identity.Member) bool { return member.GetRevocationKind().IsStolen() })
+}
+
+// GetRecordAge returns the wall time since this node stored its record of the member at position, or zero if it has none.
+func (d *memberDirectory) GetRecordAge(position placement.Position) time.Duration {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if known := d.table.FindEntry(position); known != nil {
+		return max(d.runtime.WallTime().Sub(known.StoredAt), 0)
+	}
+	return 0
+}
+
+func (d *memberDirectory) listEntries(buckets []uint8) []*membertable.Entry {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.ListEntries(buckets)
+}
+
+func (d *memberDirectory) getDigests() [wire.BucketCount]wire.Version {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.Digests
+}
+
+func (d *memberDirectory) computeTableDigest() wire.Version {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.ComputeDigest()
+}
+
+// handleCompareMembers answers wire.MethodCompareMembers.
+func (d *memberDirectory) handleCompareMembers(request *wire.CompareMembers) transport.Message {
+	d.mutex.RLock()
+	reply := d.table.CompareMembers(request)
+	d.mutex.RUnlock()
+	return wire.Encode(wire.StatusOK, &reply)
+}
+
+func (d *memberDirectory) getTableState() lifecycle.TableState {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.tableState
+}
+
+// establishTable requires mutex. It starts a save, which the next lease waits for: after a power loss, the members that have voted
+// must be able to supply a table to those that have lost their disks. No vote depends on it, so a failure is only logged.
+func (d *memberDirectory) establishTable() {
+	if d.tableState == lifecycle.TableEstablished {
+		return
+	}
+	saved := d.runtime.NewSignal()
+	d.tableState, d.firstTableSaved = lifecycle.TableEstablished, saved
+	d.state.noteChange()
+	d.runtime.Go(func() {
+		if err := d.state.saveChanges(); err != nil {
+			d.logger.Warn("cannot save the member table", "error", err)
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if saved.Notify(); d.firstTableSaved == saved {
+			d.firstTableSaved = nil
+		}
+	})
+}
+
+// awaitFirstTable follows the grants of round. It establishes the table of a new node, and waits for the save until the next round is due,
+// so that a slow disk does not make the node silent.
+func (d *memberDirectory) awaitFirstTable(round *lease.Round) {
+	d.mutex.Lock()
+	if d.tableState == lifecycle.TableInitial {
+		d.establishTable()
+	}
+	saved := d.firstTableSaved
+	d.mutex.Unlock()
+	if saved != nil {
+		saved.Wait(round.SentAt.Add(getHeartbeatInterval(d.network)).Sub(d.runtime.Now()))
+	}
+}
+
+func (d *memberDirectory) getGeneration() identity.Generation {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.Generation
+}
+
+// setSnapshot derives what the node needs of snapshot, which is that of the table's generation. The caller holds mutex.
+func (d *memberDirectory) setSnapshot(snapshot *identity.Snapshot) {
+	hasAnswered := func(position placement.Position) bool {
+		return isAnswer(d.table.FindMember(position), snapshot.Generation) || isAnswer(d.table.RevokedRecords[position], snapshot.Generation)
+	}
+	d.recovery, d.isFounder = newRecoveryProgress(snapshot, d.runtime.Now(), hasAnswered), map[placement.Position]bool{}
+	for index := range snapshot.Founders {
+		d.isFounder[snapshot.Founders[index].Record.Position()] = true
+	}
+}
+
+func (d *memberDirectory) hasRevokedKey(member *identity.Member) bool {
+	return d.IsKeyRevoked(member.Certificate.PublicKey)
+}
+
+// FindPresence returns what the table says about tenure, a former holder of keys.
+func (d *memberDirectory) FindPresence(tenure voting.Tenure, keys record.Range) voting.Presence {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	switch known := d.table.FindEntry(tenure.Position); {
+	case d.table.IsLossAccepted(tenure, keys):
+		return voting.PresenceGone
+	case known == nil:
+	case known.Member.IsPresent():
+		return voting.PresenceMember
+	case known.Member.State == identity.StateRevoked && !known.Member.IsPendingRevocation():
+		return voting.PresenceGone
+	case known.Member.Incarnation < tenure.Incarnation:
+	case known.Member.State == identity.StateDeparted: // It has finished a leave.
+		return voting.PresenceGone
+	}
+	return voting.PresenceEvicted
+}
+
+// IsNearer implements voting.Survey.IsNearer. The table has the certificates of departed members too.
+func (d *memberDirectory) IsNearer(key record.Key, a, b placement.Position) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	first, second := d.table.FindMember(a), d.table.FindMember(b)
+	return first != nil && second != nil && first.Certificate.ToHolder().IsNearer(key, second.Certificate.ToHolder())
+}
+
+// HasEstablishedTable reports whether the member table has been the basis of a lease, or has been recovered from peers.
+func (d *memberDirectory) HasEstablishedTable() bool {
+	return d.getTableState() == lifecycle.TableEstablished
+}
+
+// finishRecovery stops the wait for answers once their tombstones can be retired. No checkpoint covers the marker
+// unless every member had answered. The caller holds mutex.
+func (d *memberDirectory) finishRecovery() {
+	if d.table.Retirement.Mark.Marker.IsMarker() {
+		d.recovery.unanswered = nil
+	}
+}
+
+// ResolveTenure returns what a checkpoint must cover for tenure: the latest known incarnation of its member, or the marker if it is retired.
+func (d *memberDirectory) ResolveTenure(tenure voting.Tenure) voting.Tenure {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.ResolveTenure(tenure)
+}
+
+// ExportTable returns the input of the next snapshot.
+func (d *memberDirectory) ExportTable() *retirement.Table {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.Export()
+}
+
+// MeasureBacklog returns the tombstones of the table, in constant time.
+func (d *memberDirectory) MeasureBacklog() retirement.Backlog {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	since := d.table.Retirement.Snapshot.PreparedAt
+	if d.table.FirstDepartureAt.After(since) {
+		since = d.table.FirstDepartureAt
+	}
+	hourCount := float64(d.runtime.WallTime().Sub(since)) / float64(d.network.Scale(time.Hour))
+	const maxHourCount = 1e6 // A time.Duration holds 2.5 million hours.
+	return retirement.Backlog{Count: d.table.CountTombstones(), Age: time.Duration(min(hourCount, maxHourCount) * float64(time.Hour))}
+}
+
+// IsKeyRevoked reports whether the authority has revoked a certificate of publicKey.
+func (d *memberDirectory) IsKeyRevoked(publicKey identity.PublicKey) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.IsKeyRevoked(publicKey)
+}
+
+// getSelf returns the node's record. The caller holds mutex.
+func (d *memberDirectory) getSelf() *identity.Member { return d.table.FindMember(d.position) }
+
+// FindSender returns the record, in any state but revoked, of the member with publicKey, or nil.
+func (d *memberDirectory) FindSender(publicKey identity.PublicKey) *identity.Member {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.FindSender(publicKey)
+}
+
+// FindMember returns the record, in any state, of the member at position, or nil.
+func (d *memberDirectory) FindMember(position placement.Position) *identity.Member {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.FindMember(position)
+}
+
+// HasIncarnation reports whether the table has a record of position from incarnation or a later one, or has retired that incarnation.
+func (d *memberDirectory) HasIncarnation(position placement.Position, incarnation uint64) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	known := d.table.FindMember(position)
+	return known != nil && known.Incarnation >= incarnation || d.table.IsForgotten(voting.Tenure{Position: position, Incarnation: incarnation})
+}
+
+// findByVersion returns the record or the tombstone with version, or nil.
+func (d *memberDirectory) findByVersion(version wire.Version) *identity.Member {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return cmp.Or(d.table.FindVersion(version), d.table.FindRevokedRecord(version))
+}
+
+// ListMembers returns every record, in ascending order of position.
+func (d *memberDirectory) ListMembers() []*identity.Member {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return slices.Clone(d.table.Members)
+}
+
+// findOtherPosition returns a present record that has the node's key and another position, or nil. The caller holds mutex.
+func (d *memberDirectory) findOtherPosition() *identity.Member {
+	return d.table.FindOtherPosition(d.key.Public(), d.position)
+}
+
+func (d *memberDirectory) computeFullDigest() wire.Version {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.ComputeFullDigest()
+}
+
+func (d *memberDirectory) getTombstoneDigest() wire.Version {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.GetTombstoneDigest()
+}
+
+// handleCompareTombstones answers wire.MethodCompareTombstones.
+func (d *memberDirectory) handleCompareTombstones(request *wire.CompareTombstones) transport.Message {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.table.HandleCompareTombstones(request)
+}

@@ -1,0 +1,113 @@
+package membertable
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+)
+
+// This file has a table's side of the comparisons that peers request.
+
+// ComputeDigest covers every record but the tombstones.
+func (t *Table) ComputeDigest() (digest wire.Version) {
+	for _, bucketDigest := range t.Digests {
+		digest ^= bucketDigest
+	}
+	return digest
+}
+
+// CompareMembers returns the buckets whose digests differ from those of request, and their versions.
+func (t *Table) CompareMembers(request *wire.CompareMembers) (reply wire.CompareMembersReply) {
+	for bucket, digest := range t.Digests {
+		if digest == request.Digests[bucket] {
+			continue
+		}
+		reply.Buckets = append(reply.Buckets, uint8(bucket))
+		for _, known := range t.buckets[bucket] {
+			reply.Versions = append(reply.Versions, known.Version)
+		}
+	}
+	return reply
+}
+
+// compareTombstones answers a request for a prefix. depth is below MaxPrefixDepth.
+func (t *Table) compareTombstones(prefix wire.Version, depth uint8) wire.CompareTombstonesReply {
+	var versions []wire.Version
+	for part := range t.tombstones.walkVersions(prefix, depth) {
+		if len(versions)+len(part) > TombstonePageSize {
+			return wire.CompareTombstonesReply{Digests: t.tombstones.computeChildDigests(prefix, depth)}
+		}
+		versions = append(versions, part...)
+	}
+	return wire.CompareTombstonesReply{Versions: versions}
+}
+
+// ConfirmRetirement answers wire.MethodConfirmRetirement for a node that hasLease.
+func (t *Table) ConfirmRetirement(request *wire.ConfirmRetirement, hasLease bool) transport.Message {
+	reply := wire.ConfirmRetirementReply{HasLease: hasLease}
+	for _, tenure := range request.Tenures {
+		// A member that returns without the latest floor supersedes its tombstone by a record that the table refuses.
+		known := t.FindMember(tenure.Position)
+		isUnknown := known == nil || !known.IsPresent() && known.Incarnation < tenure.Incarnation
+		reply.IsForgotten = append(reply.IsForgotten, isUnknown && t.Retirement.Snapshot.Retires(tenure))
+	}
+	return wire.Encode(wire.StatusOK, &reply)
+}
+
+// computeVersion returns the version of a record or a tombstone, or zero for nil.
+func computeVersion(member *identity.Member) wire.Version {
+	switch {
+	case member == nil:
+		return 0
+	case member.GetState() == identity.StateDeparted:
+		return ComputeTombstoneVersion(member)
+	}
+	return ComputeRecordID(member)
+}
+
+// ComputeFullDigest covers every record and every tombstone.
+func (t *Table) ComputeFullDigest() wire.Version { return t.ComputeDigest() ^ t.tombstones.digest }
+
+// GetTombstoneDigest covers every tombstone.
+func (t *Table) GetTombstoneDigest() wire.Version { return t.tombstones.digest }
+
+// CountTombstones takes constant time.
+func (t *Table) CountTombstones() int { return len(t.tombstoneByVersion) }
+
+// HasTombstone reports whether the table has the tombstone with version.
+func (t *Table) HasTombstone(version wire.Version) bool { return t.tombstones.hasVersion(version) }
+
+// ComputeTombstoneDigests returns the digest of the tombstones for each digit that can follow the first depth digits of prefix.
+func (t *Table) ComputeTombstoneDigests(prefix wire.Version, depth uint8) []wire.Version {
+	return t.tombstones.computeChildDigests(prefix, depth)
+}
+
+// ListEntries returns the entries of buckets, which have no tombstones.
+func (t *Table) ListEntries(buckets []uint8) (entries []*Entry) {
+	for bucket := range uint8(wire.BucketCount) {
+		if slices.Contains(buckets, bucket) {
+			entries = append(entries, t.buckets[bucket]...)
+		}
+	}
+	return entries
+}
+
+// HandleCompareTombstones answers wire.MethodCompareTombstones.
+func (t *Table) HandleCompareTombstones(request *wire.CompareTombstones) transport.Message {
+	if request.Depth >= MaxPrefixDepth || len(request.Positions) > TombstonePageSize {
+		return wire.StatusMalformed.NewReply()
+	}
+	var reply wire.CompareTombstonesReply
+	if len(request.Positions) > 0 {
+		for _, position := range request.Positions {
+			reply.Versions = append(reply.Versions, computeVersion(t.FindMember(position)))
+		}
+		return wire.Encode(wire.StatusOK, &reply)
+	}
+	return wire.Encode(wire.StatusOK, new(t.compareTombstones(request.Prefix, request.Depth)))
+}
+
+// TombstonePageSize keeps a page of evictions, with their votes, near 100 kB.
+const TombstonePageSize = 64

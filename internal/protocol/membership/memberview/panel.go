@@ -1,0 +1,212 @@
+package memberview
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+)
+
+// MaxSurveyedCount is the largest number of active members that a node asks in place of the affected ones.
+const MaxSurveyedCount = 200
+
+// ListOtherActive returns the active members other than the local node, ascending by position.
+func (v *View) ListOtherActive() []*identity.Member {
+	return slices.DeleteFunc(slices.Clone(v.Members), func(member *identity.Member) bool {
+		return member.State != identity.StateActive || member.Position() == v.Self.Position()
+	})
+}
+
+// ListSurveyed returns every other member that serves on panels, or nil if those are more than MaxSurveyedCount.
+func (v *View) ListSurveyed() []*identity.Member {
+	switch {
+	case v.ActiveCount < quorum.GroupSize:
+		return v.ListPanel(v.Self.Position())
+	case v.ActiveCount <= MaxSurveyedCount:
+		return v.ListOtherActive()
+	}
+	return nil
+}
+
+// ListAffected returns each member whose panel has the local node once that is active, and the members that have left those panels
+// through its activation and laterActivations. The latter are included because concurrent newcomers each see the same member displaced.
+func (v *View) ListAffected(laterActivations []placement.Position) (affected []*identity.Member) {
+	self, others := v.Self.Position(), v.ListOtherActive()
+	positions := []placement.Position{self}
+	for _, member := range others {
+		positions = append(positions, member.Position())
+	}
+	ring, nearby := placement.NewRingOf(positions), findPanelPointRange(others, self)
+	wasActive := func(position placement.Position) bool {
+		return position != self && !slices.Contains(laterActivations, position)
+	}
+	for _, subject := range v.Members {
+		if points := ComputePanelPoints(subject.Position()); !slices.ContainsFunc(points[:], nearby.Contains) {
+			continue
+		}
+		if panel := SelectPanel(ring, subject.Position()); slices.Contains(panel, self) {
+			displaced := slices.DeleteFunc(selectPanel(ring, subject.Position(), 1, wasActive), func(position placement.Position) bool { return slices.Contains(panel, position) })
+			affected = AppendDistinct(AppendDistinct(affected, subject), v.GetMembers(displaced)...)
+		}
+	}
+	return affected
+}
+
+// findPanelPointRange returns a superset of the panel points that can select position among others, which are ascending.
+// A point skips at most its subject and the selections of the earlier points.
+func findPanelPointRange(others []*identity.Member, position placement.Position) record.RangeSet {
+	const neighborCount = quorum.PanelSize + 1
+	if len(others) <= 2*neighborCount {
+		return record.RangeSet{record.FullRange}
+	}
+	successor, _ := membertable.SearchMembers(others, position)
+	first := record.Key(others[(successor+len(others)-neighborCount)%len(others)].Position())
+	last := record.Key(others[(successor+neighborCount-1)%len(others)].Position())
+	if first.Compare(last) < 0 {
+		return record.RangeSet{{First: first, Last: last}}
+	}
+	return record.RangeSet{{Last: last}, {First: first, Last: record.FullRange.Last}}
+}
+
+// ListAffectingJoiners returns the joining members that would enter the local node's panel, or are near enough to displace it from another.
+func (v *View) ListAffectingJoiners() (joiners []*identity.Member) {
+	if v.JoiningCount == 0 || v.ActiveCount <= quorum.PanelSize || !v.Self.IsPresent() {
+		return nil
+	}
+	addIfJoining := func(member *identity.Member) (isActive bool) {
+		if member.State == identity.StateJoining && member != v.Self {
+			joiners = AppendDistinct(joiners, member)
+		}
+		return member.State == identity.StateActive
+	}
+	selectPanel(v.PresentRing, v.Self.Position(), 1, func(position placement.Position) bool { return addIfJoining(v.GetMember(position)) })
+	ownIndex, _ := membertable.SearchMembers(v.Members, v.Self.Position())
+	for _, step := range []int{1, len(v.Members) - 1} {
+		for index, activeCount := ownIndex, 0; activeCount <= quorum.PanelSize; {
+			if index = (index + step) % len(v.Members); addIfJoining(v.Members[index]) {
+				activeCount++
+			}
+		}
+	}
+	return joiners
+}
+
+// SelectPanel returns the panel of subject, if the holders of active are the active members.
+func SelectPanel(active *placement.Ring, subject placement.Position) []placement.Position {
+	return selectPanel(active, subject, 1, nil)
+}
+
+// ComputeActiveDigest covers the positions of the active members.
+func (v *View) ComputeActiveDigest() wire.Version {
+	hash := sha256.New()
+	for _, member := range v.Members {
+		if member.State == identity.StateActive {
+			hash.Write(member.Certificate.Position[:])
+		}
+	}
+	return wire.Version(binary.BigEndian.Uint64(hash.Sum(nil)))
+}
+
+// IsPanelQuorum reports whether count members of a panel of size may evict a member or admit a take-over. With fewer than 7 active members
+// the panel includes newcomers, which may be known on one side of a partition only. The last 7 active members are known on both,
+// and only one side can lack at most 2 of them.
+func (v *View) IsPanelQuorum(count, size int) bool {
+	return IsEvictionQuorum(count, size) && (v.ActiveCount >= quorum.GroupSize || size-count <= quorum.MaxMissing)
+}
+
+// findPanel returns, for each panel point of subject, the rankCount nearest other active members that no earlier point selected.
+// A rankCount of 1 gives the panel. After concurrent leaves too few members may be active to grant the leases that
+// the others need to become active; every present member then counts.
+func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.Member {
+	return v.GetMembers(v.findPanelPositions(subject, rankCount))
+}
+
+// findPanelPositions returns the positions of findPanel. The caller must not modify them.
+func (v *View) findPanelPositions(subject placement.Position, rankCount int) []placement.Position {
+	ring, isShort := v.Ring, v.ActiveCount < quorum.GroupSize
+	if isShort {
+		ring = v.PresentRing
+	}
+	selectPositions := func() []placement.Position {
+		return selectPanel(ring, subject, rankCount, func(position placement.Position) bool {
+			return isShort || v.GetMember(position).State == identity.StateActive
+		})
+	}
+	if rankCount > 1 {
+		return selectPositions()
+	}
+	return v.panels.getOrCompute(subject, selectPositions)
+}
+
+// inheritPanels shares the cached panels of previous, if both views select their panels from the same active members.
+func (v *View) inheritPanels(previous *View) {
+	if v.ActiveCount < quorum.GroupSize || v.ActiveCount != previous.ActiveCount {
+		return
+	}
+	remaining := previous.Members
+	for _, member := range v.Members {
+		if member.State != identity.StateActive {
+			continue
+		}
+		for remaining[0].State != identity.StateActive {
+			remaining = remaining[1:]
+		}
+		if remaining[0] != member && remaining[0].Position() != member.Position() {
+			return
+		}
+		remaining = remaining[1:]
+	}
+	v.panels = previous.panels
+}
+
+// IsOnPanel reports whether the local node is on the panel of subject.
+func (v *View) IsOnPanel(subject placement.Position) bool {
+	return slices.Contains(v.findPanelPositions(subject, 1), v.Self.Position()) && v.GetMember(v.Self.Position()) == v.Self
+}
+
+// ComputePanelPoints returns the keys whose nearest members form the panel of subject.
+func ComputePanelPoints(subject placement.Position) (points [quorum.PanelSize]record.Key) {
+	var input [len(subject) + 1]byte
+	copy(input[:], subject[:])
+	for index := range points {
+		input[len(subject)] = byte(index + 1)
+		points[index] = sha256.Sum256(input[:])
+	}
+	return points
+}
+
+// selectPanel is findPanel among the holders of ring for which isEligible, unless it is nil, returns true.
+func selectPanel(ring *placement.Ring, subject placement.Position, rankCount int, isEligible func(placement.Position) bool) (panel []placement.Position) {
+	for _, point := range ComputePanelPoints(subject) {
+		limit := len(panel) + rankCount
+		for position := range ring.WalkNearestByIdentity(point) {
+			if position != subject && !slices.Contains(panel, position) && (isEligible == nil || isEligible(position)) {
+				if panel = append(panel, position); len(panel) == limit {
+					break
+				}
+			}
+		}
+	}
+	return panel
+}
+
+// IsEvictionQuorum reports whether voteCount is positive, and at least two thirds of panelSize.
+func IsEvictionQuorum(voteCount, panelSize int) bool {
+	return voteCount > 0 && voteCount >= quorum.TwoThirds(panelSize)
+}
+
+// ListPanel returns the panel of subject, in a slice that the caller owns.
+func (v *View) ListPanel(subject placement.Position) []*identity.Member {
+	return v.findPanel(subject, 1)
+}
+
+// ListPossibleSigners returns the members whose votes may count towards an eviction of subject.
+func (v *View) ListPossibleSigners(subject placement.Position) []*identity.Member {
+	return v.findPanel(subject, panelSlack)
+}

@@ -1,0 +1,106 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+)
+
+// memberProber dials the members that may be unable to find or dial this node.
+type memberProber struct {
+	*nodeContext
+	state     *stateStore
+	directory *memberDirectory
+	publisher *localStatePublisher
+	leases    *leaseHolder
+	grants    *leaseGrantor
+	exchanger *tableExchanger
+}
+
+// Both sides of a partition may hold leases, and neither may have a current address of the other at the heal. If one side is revoked,
+// it then acknowledges writes that the network never gets. A bootstrap peer can have an address that the table lacks.
+
+// probeBootstrapPeers exchanges tables with each bootstrap peer that may be on another side. It never blocks.
+// Without a lease, syncWithAnyMember dials them.
+func (p *memberProber) probeBootstrapPeers() {
+	if !p.publisher.hasLease() {
+		return
+	}
+	p.mutex.RLock()
+	isReachingPanel := p.leases.holder.IsReachingPanel(p.runtime.Now())
+	p.mutex.RUnlock()
+	for _, peer := range p.bootstrap {
+		publicKey := peer.Certificate.PublicKey
+		if publicKey == p.key.Public() || p.directory.IsKeyRevoked(publicKey) || !mayBeOnAnotherSide(p.directory.FindSender(publicKey), isReachingPanel && !p.client.GetHealth(peer).IsStalled) {
+			continue
+		}
+		p.runtime.Go(func() {
+			// An exchange that has to dial would be shared with one that dials the addresses of the table.
+			if p.client.Call(peer, transport.ClassControl, wire.MethodPing.NewRequest(), controlTimeout).GetStatus() == wire.StatusOK {
+				p.exchanger.SyncTable(peer)
+			}
+		})
+	}
+}
+
+// mayBeOnAnotherSide reports whether a bootstrap peer with the record known, or with none, needs a probe. isResponsive means that neither
+// the peer nor most of the panel is silent. Such a member needs none, so one that every node has as its bootstrap peer gets no extra load.
+func mayBeOnAnotherSide(known *identity.Member, isResponsive bool) bool {
+	return known == nil || len(known.Evictions) > 0 || known.IsPresent() && !isResponsive
+}
+
+// runJoinerDials connects the node to the joining members that may need its confirmation, and have made no progress for a heartbeat interval.
+// A member that accepts no connections keeps its lease on outgoing ones, so it is never evicted, and they would wait for it for ever.
+func (p *memberProber) runJoinerDials() {
+	var previous []*identity.Member
+	for {
+		sched.Sleep(p.runtime, getHeartbeatInterval(p.network))
+		joiners := p.publisher.GetLocalState().ListAffectingJoiners()
+		waiting := slices.DeleteFunc(slices.Clone(joiners), func(member *identity.Member) bool {
+			return !slices.Contains(previous, member) || p.client.IsConnected(member)
+		})
+		p.sendToAll(p.client.NewFanout(transport.ClassControl, controlTimeout), waiting, wire.MethodPing.NewRequest())
+		previous = joiners
+	}
+}
+
+// runEvictedProbes offers the table to the evicted members between this node and the next present one, so that each has one such node.
+// Every member that they know may have left while they were cut off, and they could then never find the network again.
+// It also runs the other jobs that are due once per lease duration.
+func (p *memberProber) runEvictedProbes() {
+	for {
+		sched.Sleep(p.runtime, sched.AddJitter(p.runtime, p.network.LeaseDuration()))
+		for evicted, count := p.listEvictedSuccessors(), 0; len(evicted) > 0 && count < gossipFanout; count++ {
+			index := sched.DrawInt(p.runtime, len(evicted))
+			p.exchanger.SyncTable(evicted[index])
+			evicted = slices.Delete(evicted, index, index+1)
+		}
+		p.probeRevoked()
+		p.probeBootstrapPeers()
+	}
+}
+
+func (p *memberProber) listEvictedSuccessors() (evicted []*identity.Member) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for _, member := range p.directory.table.ListAbsentSuccessors(p.position) {
+		if len(member.Evictions) > 0 {
+			evicted = append(evicted, member)
+		}
+	}
+	return evicted
+}
+
+// DialNeighbors connects a node that has held a lease before to its panel and its groups. It never blocks, and may precede Start,
+// so that the handshakes overlap the recovery of the store.
+func (p *memberProber) DialNeighbors() {
+	if view := p.publisher.GetLocalState().View; p.leases.hasLeaseBasis() {
+		targets := memberview.AppendDistinct(view.ListPanel(p.position), view.ListRingNeighbors(view.Self, quorum.GroupSize)...)
+		p.sendToAll(p.client.NewFanout(transport.ClassControl, controlTimeout), targets, wire.MethodPing.NewRequest())
+	}
+}

@@ -1,0 +1,144 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+type alarmKind int
+
+const (
+	alarmPossibleLoss alarmKind = iota
+	alarmUnreachable
+	alarmFull
+	alarmTooSmall
+	alarmHandOver
+	alarmRevokedHolders
+	alarmKindCount
+)
+
+// alarmSet has the alarms of replication, and logs their changes.
+type alarmSet struct {
+	*Config
+	mutex sync.Mutex // protects the fields below
+	texts map[alarmKind]string
+	// keys has the cells that an alarm is about.
+	keys [alarmKindCount]record.RangeSet
+}
+
+// setAlarm raises an alarm, or clears it if text is empty.
+func (s *alarmSet) setAlarm(kind alarmKind, text string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setAlarmLocked(kind, text)
+}
+
+// raiseCellAlarm raises an alarm that lasts until clearCellAlarm has been called for keys and for those of every other call.
+func (s *alarmSet) raiseCellAlarm(kind alarmKind, keys record.Range, text string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The view that took keys away may already have cleared their alarms.
+	localState := s.Membership.GetLocalState()
+	retained := localState.Retained.Intersect(record.RangeSet{keys})
+	if kind == alarmPossibleLoss { // No comparison is due in the complete part of a cell, so none would clear the alarm after a split.
+		retained = retained.Subtract(localState.Ledger.ListKeys(voting.StateComplete))
+	}
+	if len(retained) > 0 {
+		s.keys[kind] = s.keys[kind].Add(retained...)
+		s.setAlarmLocked(kind, text)
+	}
+}
+
+func (s *alarmSet) clearCellAlarm(kind alarmKind, keys record.RangeSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.keys[kind] = s.keys[kind].Subtract(keys); len(s.keys[kind]) == 0 {
+		s.setAlarmLocked(kind, "")
+	}
+}
+
+func (s *alarmSet) setAlarmLocked(kind alarmKind, text string) {
+	if text != "" && s.texts[kind] == "" {
+		s.Logger.Error(text)
+	} else if text == "" && s.texts[kind] != "" {
+		s.Logger.Info("an alarm has cleared", "alarm", s.texts[kind])
+	}
+	s.texts[kind] = text
+}
+
+func (s *alarmSet) listTexts() (texts []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for kind := range alarmKindCount {
+		if s.texts[kind] != "" {
+			texts = append(texts, s.texts[kind])
+		}
+	}
+	// A revoked state without this alarm tells the operator to wipe the disk, and is published before runHandOver first sets it.
+	if _, hasStarted := s.texts[alarmHandOver]; !hasStarted && s.Membership.GetLocalState().Self.State == identity.StateRevoked {
+		texts = append(texts, handOverText)
+	}
+	return texts
+}
+
+// maxAlarmRangeCount bounds the ranges that an alarm names.
+const maxAlarmRangeCount = 32
+
+// describeMissingHolders names the evicted members of keys, and for retired ones every alarmed range.
+func (s *alarmSet) describeMissingHolders(keys record.Range, evicted []voting.Tenure) string {
+	isRetired := func(tenure voting.Tenure) bool { return s.Membership.ResolveTenure(tenure).IsMarker() }
+	named := slices.DeleteFunc(slices.Clone(evicted), isRetired)
+	if len(named) == len(evicted) {
+		return describePossibleLoss(keys, named)
+	}
+	s.mutex.Lock()
+	alarmed := s.keys[alarmPossibleLoss].Add(keys)
+	s.mutex.Unlock()
+	var arguments []string
+	for _, part := range alarmed[:min(len(alarmed), maxAlarmRangeCount)] {
+		arguments = append(arguments, fmt.Sprintf("%s-%s", part.First, part.Last))
+	}
+	command := fmt.Sprintf("%q", "fenwick network accept-loss "+strings.Join(arguments, " "))
+	if len(named) > 0 {
+		return describePossibleLoss(keys, named) + "; retired members may have copies too, so it must also run " + command
+	}
+	return "possible data loss: some groups have lost their checkpoints, so retired members may have the only copies of records; " +
+		"a read that finds no copy there is unavailable until the authority runs " + command
+}
+
+// isJoinBlocked reports whether the node is joining, and is too small, full or unreachable for that.
+func (s *alarmSet) isJoinBlocked(localState *membership.LocalState) bool {
+	if localState.Self.GetState() != identity.StateJoining {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.IsTooSmall || s.texts[alarmTooSmall]+s.texts[alarmFull]+s.texts[alarmUnreachable] != ""
+}
+
+// runRevokedHoldersAlarm keeps an alarm while pending revocations withhold the node's absent votes.
+func (s *alarmSet) runRevokedHoldersAlarm() {
+	var examined *membership.View
+	for changed := s.Membership.Subscribe(); ; changed.Wait(sched.Forever) {
+		view := s.Membership.GetLocalState().View
+		if view == examined {
+			continue
+		}
+		examined = view
+		text := ""
+		if blocking := view.Revocations.ListBlocking(view.Responsibility); len(blocking) > 0 {
+			text = "possible data loss: in a part of this node's range, a read that finds no copy is unavailable and uploads can fail, because " +
+				coordinator.DescribeRevokedHolders(blocking)
+		}
+		s.setAlarm(alarmRevokedHolders, text)
+	}
+}

@@ -1,0 +1,170 @@
+// Package summary asks other members for the summaries of their ranges, with concurrent queries for one member in one request.
+package summary
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+)
+
+const (
+	// Timeout bounds a request for summaries or keys.
+	Timeout = 20 * time.Second
+	// StragglerDelay bounds the wait for members that respond to pings but send no summary, once the outcome does not depend on them.
+	StragglerDelay = 500 * time.Millisecond
+	// summaryGatherDelay is how long a query waits for those of the other cells that start at the same time. A congestion adds to it.
+	summaryGatherDelay = time.Millisecond
+	// maxGatherDelay bounds the wait for the reply to the previous request. The slower a member answers, the fewer and larger are its requests.
+	maxGatherDelay = 500 * time.Millisecond
+	// syncSpacingFactor times the congestion is the least time between two exchanges of tables.
+	syncSpacingFactor = 4
+)
+
+// Result is the outcome of one query.
+type Result struct {
+	Keys record.Range
+	// Reply is that of the whole request.
+	Reply rpc.Reply
+	// Answer is nil after a failure. Otherwise it has at least one part, and no more than the query asked for.
+	Answer *wire.SummaryAnswer
+}
+
+type pendingQuery struct {
+	query   wire.SummaryQuery
+	deliver func(Result)
+}
+
+// Batcher sends the concurrent queries for one member in one request.
+type Batcher struct {
+	Runtime sched.Runtime
+	// Call sends one request of a comparison at once, and returns its reply.
+	Call func(*identity.Member, transport.Message) rpc.Reply
+	// GetCongestion is rpc.Client.GetCongestion.
+	GetCongestion func() time.Duration
+	// AdmitRequest blocks until the member may be sent a request. See requestWindow.
+	AdmitRequest func(member *identity.Member, countQueries func() int) (release func())
+	// syncTable starts a comparison of the member tables.
+	syncTable      func(*identity.Member)
+	nextSyncAt     atomic.Int64 // a sched.Instant
+	exchangedBytes atomic.Int64
+
+	mutex sync.Mutex // protects pending
+	// pending has an entry, which may be empty, for each running call of sendQueries.
+	pending map[*identity.Member][]pendingQuery
+}
+
+// NewBatcher returns a Batcher that calls through client, and exchanges tables with a member that has another view.
+func NewBatcher(runtime sched.Runtime, client *rpc.Client, members *membership.Service, leaseDuration time.Duration) *Batcher {
+	window := &requestWindow{runtime: runtime, leaseDuration: leaseDuration}
+	b := &Batcher{
+		Runtime: runtime, GetCongestion: client.GetCongestion,
+		AdmitRequest: func(member *identity.Member, countQueries func() int) func() {
+			return window.admitRequest(client.GetIdleRoundTrip(member), countQueries)
+		},
+		syncTable: func(member *identity.Member) { members.SyncTable(member) },
+	}
+	b.Call = func(member *identity.Member, request transport.Message) rpc.Reply {
+		reply := client.Call(member, transport.ClassRepair, request, Timeout)
+		b.exchangedBytes.Add(int64(len(request.Header) + len(reply.Header)))
+		members.SyncTableOnMismatch(reply)
+		return reply
+	}
+	return b
+}
+
+// GetExchangedBytes returns the size of all requests and replies of Call.
+func (b *Batcher) GetExchangedBytes() int64 { return b.exchangedBytes.Load() }
+
+// Request queues query, and calls deliver exactly once, in another task. Neither may block.
+func (b *Batcher) Request(member *identity.Member, query wire.SummaryQuery, deliver func(Result)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pending == nil {
+		b.pending = map[*identity.Member][]pendingQuery{}
+	}
+	queries, isSending := b.pending[member]
+	if b.pending[member] = append(queries, pendingQuery{query, deliver}); !isSending {
+		b.Runtime.Go(func() { b.sendQueries(member) })
+	}
+}
+
+// RequestImmediately is Request without a shared message. A client's read must not wait behind comparisons.
+func (b *Batcher) RequestImmediately(member *identity.Member, query wire.SummaryQuery, deliver func(Result)) {
+	b.Runtime.Go(func() { b.sendBatch(member, []pendingQuery{{query, deliver}}) })
+}
+
+// sendQueries runs for as long as pending has member.
+func (b *Batcher) sendQueries(member *identity.Member) {
+	for {
+		sched.Sleep(b.Runtime, min(summaryGatherDelay+b.GetCongestion(), maxGatherDelay))
+		if b.removeEmptyQueue(member) {
+			return
+		}
+		release, replied := b.AdmitRequest(member, func() int { return b.countQueries(member) }), b.Runtime.NewSignal()
+		for batch := range slices.Chunk(b.takeQueries(member), wire.MaxQueryCount) {
+			b.Runtime.Go(func() {
+				b.sendBatch(member, batch)
+				release()
+				replied.Notify()
+			})
+		}
+		replied.Wait(maxGatherDelay)
+	}
+}
+
+// removeEmptyQueue removes the queue of member if it is empty, and reports whether it was.
+func (b *Batcher) removeEmptyQueue(member *identity.Member) (isEmpty bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isEmpty = len(b.pending[member]) == 0; isEmpty {
+		delete(b.pending, member)
+	}
+	return isEmpty
+}
+
+func (b *Batcher) countQueries(member *identity.Member) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.pending[member])
+}
+
+// takeQueries empties the queue of member.
+func (b *Batcher) takeQueries(member *identity.Member) []pendingQuery {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	queries := b.pending[member]
+	b.pending[member] = nil
+	return queries
+}
+
+func (b *Batcher) sendBatch(member *identity.Member, batch []pendingQuery) {
+	request := wire.Summarize{Queries: make([]wire.SummaryQuery, 0, len(batch))}
+	for _, pending := range batch {
+		request.Queries = append(request.Queries, pending.query)
+	}
+	reply, hasDisagreed := b.Call(member, wire.Encode(wire.MethodSummarize, &request)), false
+	decoded, _ := rpc.Decode[wire.SummarizeReply](reply)
+	for index, pending := range batch {
+		result := Result{Keys: pending.query.Range, Reply: reply}
+		if decoded != nil && len(decoded.Answers) == len(batch) {
+			if answer := &decoded.Answers[index]; len(answer.Parts) > 0 && len(answer.Parts) <= max(pending.query.PartCount, 1) && answer.HasValidReport(&pending.query) {
+				result.Answer, hasDisagreed = answer, hasDisagreed || pending.query.IsReportRequested() && !answer.Agrees
+			}
+		}
+		pending.deliver(result)
+	}
+	// During a congestion most members disagree for a while, and one exchange brings the same records as all.
+	if now := b.Runtime.Now(); hasDisagreed && now >= sched.Instant(b.nextSyncAt.Load()) {
+		b.nextSyncAt.Store(int64(now.Add(syncSpacingFactor * b.GetCongestion())))
+		b.syncTable(member)
+	}
+}
