@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/testing/sim"
@@ -21,9 +23,16 @@ import (
 const maxProcessorCount = 4
 
 var (
-	errBuildFailed = errors.New("the mutated source does not compile")
-	errSurvived    = errors.New("the mutation survived")
+	errBuildFailed       = errors.New("the mutated source does not compile")
+	errSurvived          = errors.New("the mutation survived")
+	errControlFailed     = errors.New("the detector also fails without the mutation")
+	errResourceExhausted = errors.New("the machine lacked a resource for the detector")
 )
+
+var resourceErrorPattern = regexp.MustCompile(`cannot allocate memory|too many open files|failed to create new OS thread|address already in use|signal: killed`)
+
+// controlRuns maps the command of each unmutated detector to a func() error that runs it once.
+var controlRuns sync.Map
 
 // detector is a test that must fail, with output that matches failurePattern, once a mutation is applied.
 type detector struct {
@@ -47,7 +56,7 @@ func detectByCheck(check sim.Check, forcedFaults ...string) detector {
 	for _, name := range forcedFaults {
 		flags = append(flags, "-sim.fault", name)
 	}
-	return detector{"testing/sim", "TestSeeds", flags, regexp.MustCompile(`seed \d+: check ` + string(check) + ` failed.*`)}
+	return detector{"testing/sim", "TestSeeds", flags, regexp.MustCompile(`seed (?P<seed>\d+): check ` + string(check) + ` failed.*`)}
 }
 
 func (d detector) checkTestExists() error {
@@ -65,31 +74,93 @@ func (d detector) checkTestExists() error {
 }
 
 // detectFailure runs the test with the overlay file at overlayPath, and returns the output that reports the expected failure.
-func (d detector) detectFailure(ctx context.Context, overlayPath string) (string, error) {
-	runPattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(d.testName), "/", "$/^") + "$"
-	arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-run", runPattern, "./" + path.Join("internal", d.packagePath)}
-	command := exec.CommandContext(ctx, "go", append(arguments, d.flags...)...)
-	command.Dir = moduleRoot
-	command.Env = append(command.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxProcessorCount)), "GOGC=400")
+// The failure counts only if the machine did not cause it, and the same test passes without the overlay.
+func (d detector) detectFailure(t *testing.T, overlayPath, cacheDirectory string) (string, error) {
+	temporaryDirectory, err := os.MkdirTemp("", "") // The path of t.TempDir is too long for a Unix socket.
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	command := d.buildCommand(t.Context(), cacheDirectory, temporaryDirectory, "-overlay", overlayPath)
 	output, err := command.CombinedOutput()
-	if failure := d.failurePattern.Find(output); failure != nil {
+	failure, cause := d.classifyOutput(output, temporaryDirectory)
+	if cause != nil {
+		return "", errors.Join(fmt.Errorf("%w: expected output that matches %q from %v, which printed:\n%s", cause, d.failurePattern, command, output), err)
+	}
+	if seed := d.failurePattern.SubexpIndex("seed"); seed >= 0 {
+		d.flags = append(slices.Clone(d.flags), "-sim.first", d.failurePattern.FindStringSubmatch(failure)[seed], "-sim.count", "1")
+	}
+	command = d.buildCommand(t.Context(), cacheDirectory, temporaryDirectory)
+	runControl, _ := controlRuns.LoadOrStore(command.String(), sync.OnceValue(func() error {
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %v: %w, and printed:\n%s", errControlFailed, command, err, output)
+		}
+		return nil
+	}))
+	return failure, runControl.(func() error)()
+}
+
+func (d detector) buildCommand(ctx context.Context, cacheDirectory, temporaryDirectory string, buildFlags ...string) *exec.Cmd {
+	runPattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(d.testName), "/", "$/^") + "$"
+	testFlags := []string{"-vet=off", "-count=1", "-failfast", "-run", runPattern, "./" + path.Join("internal", d.packagePath)}
+	command := exec.CommandContext(ctx, "go", slices.Concat([]string{"test"}, buildFlags, testFlags, d.flags)...)
+	command.Dir = moduleRoot
+	command.Env = append(command.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxProcessorCount)), "GOGC=400",
+		"GOCACHE="+cacheDirectory, "TMPDIR="+temporaryDirectory)
+	return command
+}
+
+// classifyOutput returns the part of output that reports the expected failure, or the reason why output shows no detection.
+// Simulated disks report ENOSPC too, so that error is the machine's only for a path in temporaryDirectory.
+func (d detector) classifyOutput(output []byte, temporaryDirectory string) (string, error) {
+	fullDiskPattern := regexp.MustCompile(regexp.QuoteMeta(temporaryDirectory) + `.*(no space left on device|disk quota exceeded)`)
+	failure := d.failurePattern.Find(output)
+	switch {
+	case resourceErrorPattern.Match(output) || fullDiskPattern.Match(output):
+		return "", errResourceExhausted
+	case failure != nil:
 		return string(failure), nil
+	case bytes.Contains(output, []byte("[build failed]")) || bytes.Contains(output, []byte("[setup failed]")):
+		return "", errBuildFailed
 	}
-	cause := errSurvived
-	if bytes.Contains(output, []byte("[build failed]")) || bytes.Contains(output, []byte("[setup failed]")) {
-		cause = errBuildFailed
-	}
-	return "", errors.Join(fmt.Errorf("%w: expected output that matches %q from %v, which printed:\n%s", cause, d.failurePattern, command, output), err)
+	return "", errSurvived
 }
 
 func TestDetectorRequiresTestFailure(t *testing.T) {
 	if !*shouldMutate {
 		t.Skip("-mutate is not set")
 	}
-	for replacement, expected := range map[string]error{"const sectorSize = undefined": errBuildFailed, "const sectorSize = 1 << 9": errSurvived} {
-		overlayPath := writeOverlay(t, []edit{{"testing/memfs/file.go", "const sectorSize = 512", replacement}})
-		if _, err := detectByTest("testing/memfs", "TestCrashDropsOnlyUnsyncedChanges").detectFailure(t.Context(), overlayPath); !errors.Is(err, expected) {
-			t.Errorf("detectFailure with %q = %v, expected %v", replacement, err, expected)
+	cacheDirectory := newBuildCachePool(t).acquireCache(t)
+	passingDetector := detectByTest("testing/memfs", "TestCrashDropsOnlyUnsyncedChanges")
+	failingDetector := passingDetector
+	failingDetector.flags, failingDetector.failurePattern = []string{"-undefined"}, regexp.MustCompile("flag provided but not defined")
+	for _, testCase := range []struct {
+		detector    detector
+		replacement string
+		expected    error
+	}{
+		{passingDetector, "const sectorSize = undefined", errBuildFailed},
+		{passingDetector, "const sectorSize = 1 << 9", errSurvived},
+		{failingDetector, "const sectorSize = 1 << 9", errControlFailed},
+	} {
+		overlayPath := writeOverlay(t, []edit{{"testing/memfs/file.go", "const sectorSize = 512", testCase.replacement}})
+		if _, err := testCase.detector.detectFailure(t, overlayPath, cacheDirectory); !errors.Is(err, testCase.expected) {
+			t.Errorf("detectFailure with %q = %v, expected %v", testCase.replacement, err, testCase.expected)
+		}
+	}
+}
+
+func TestExhaustedResourceIsNoDetection(t *testing.T) {
+	for message, expected := range map[string]error{
+		"deleted with 5 proofs":                           nil,
+		"write store/segment: no space left on device":    nil,
+		"write /tmp/123/segment: no space left on device": errResourceExhausted,
+		"open /tmp/123/segment: too many open files":      errResourceExhausted,
+		"listen tcp: bind: address already in use":        errResourceExhausted,
+	} {
+		output := "--- FAIL: TestAudit (0.01s)\n    audit_test.go:1: " + message
+		if _, err := detectByTest("protocol/prune", "TestAudit").classifyOutput([]byte(output), "/tmp/123"); !errors.Is(err, expected) {
+			t.Errorf("classifyOutput(%q) = %v, expected %v", output, err, expected)
 		}
 	}
 }
