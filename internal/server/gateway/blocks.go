@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/ipfs/go-cid"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
@@ -15,72 +18,162 @@ import (
 const (
 	// defaultHeadRetryTimeout leaves the last attempt of a HEAD its share of the node's 30 s.
 	defaultHeadRetryTimeout = 20 * time.Second
-	// blockRetryTimeout is how long a committed response waits for one block. It is below responseTimeout.
+	// blockRetryTimeout is how long a started response waits for one block, or for memory. It is below responseTimeout.
 	blockRetryTimeout = 2 * time.Minute
+	// memoryWaitTimeout is how long a response that has not started waits for memory, before it is a 429.
+	memoryWaitTimeout = 500 * time.Millisecond
 )
 
-// retryPolicy repeats the steps of a tree request whose refusal the client would not see as an error that it can retry.
-type retryPolicy struct {
-	ctx context.Context
-	// headDeadline, unless zero, is until when every temporary failure is retried. rclone silently omits a file whose HEAD fails.
-	headDeadline time.Time
-	// isCommitted is set once a failure can only cut the response short. From then on, "busy" is retried.
-	isCommitted atomic.Bool
-}
-
-func (g *Gateway) newRetryPolicy(r *http.Request) *retryPolicy {
-	policy := &retryPolicy{ctx: r.Context()}
-	if r.Method == http.MethodHead {
-		policy.headDeadline = time.Now().Add(g.headRetryTimeout)
-	}
-	return policy
-}
-
-// runStep returns the error of the last attempt of step.
-func (p *retryPolicy) runStep(step func() error) error {
-	backoff, startTime := sched.Backoff{First: 20 * time.Millisecond, Max: 500 * time.Millisecond}, time.Now()
+// retryUntil calls step until it succeeds, isTemporary rejects its error, timeout has passed or ctx is done. It returns the last error.
+func retryUntil(ctx context.Context, timeout time.Duration, isTemporary func(schema.Code) bool, step func() error) error {
+	backoff, deadline := sched.Backoff{First: 10 * time.Millisecond, Max: 500 * time.Millisecond}, time.Now().Add(timeout)
 	for {
 		err := step()
-		if err == nil || !p.shouldRetry(classifyError(err), startTime) {
+		if err == nil || !isTemporary(classifyError(err)) || !time.Now().Before(deadline) {
 			return err
 		}
 		select {
-		case <-p.ctx.Done():
+		case <-ctx.Done():
 			return err
-		case <-time.After(backoff.NextDelay()):
+		case <-time.After(min(backoff.NextDelay(), time.Until(deadline))):
 		}
 	}
 }
 
-func (p *retryPolicy) shouldRetry(code schema.Code, startTime time.Time) bool {
-	if !p.headDeadline.IsZero() {
-		return (code == schema.CodeBusy || code == schema.CodeUnavailable) && time.Now().Before(p.headDeadline)
-	}
-	return code == schema.CodeBusy && p.isCommitted.Load() && time.Since(startTime) < blockRetryTimeout
-}
+func isBusy(code schema.Code) bool { return code == schema.CodeBusy }
 
-// treeResponse is the response to a request under /ipfs.
+// treeResponse is the response to a request under /ipfs. runAttempts replaces its download.
 type treeResponse struct {
 	*download
-	retries *retryPolicy
+	node    withholdingNode
+	request *http.Request
+	root    cid.Cid
+	names   []string
+	// entry, file and links are nil until the current download has read them.
+	entry *tree.Entry
+	file  *tree.File
+	links []tree.Link
+	// hasStarted is set by WriteHeader.
+	hasStarted bool
+	// isCommitted is set once a failed read would cut the response short. From then on, a read on busy links is retried.
+	isCommitted atomic.Bool
 }
 
-// ReserveDecoded implements tree.Budget.
-func (w treeResponse) ReserveDecoded(byteCount int) error {
-	return w.retries.runStep(func() error { return w.download.ReserveDecoded(byteCount) })
+func (w *treeResponse) WriteHeader(status int) {
+	w.hasStarted = true
+	w.download.WriteHeader(status)
 }
 
-// newBlockSource returns a source that reserves memory for the blocks that it reads, up to heldCount of the largest size.
-func (g *Gateway) newBlockSource(w treeResponse, heldCount int) tree.Source {
+// releaseMemory drops every block that the response holds, and its share of the budget.
+func (w *treeResponse) releaseMemory() {
+	if w.file != nil {
+		_ = w.file.Close() // It only cancels the read-ahead.
+	}
+	w.entry, w.file, w.links = nil, nil, nil
+	w.finish()
+}
+
+// runAttempts calls attempt until it ends without a refusal of memory. An attempt keeps blocks only in w.
+// Between attempts the response holds nothing, and waits for twice the refused share, so the number of attempts is logarithmic.
+func (w *treeResponse) runAttempts(attempt func() error) error {
+	for {
+		err := attempt()
+		prepaidBytes := min(2*w.getRefusedBytes(), largeReadLimitBytes)
+		if err == nil || prepaidBytes == 0 {
+			return err
+		}
+		w.releaseMemory()
+		if err := w.waitForMemory(prepaidBytes); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForMemory replaces the finished download by one with prepaidBytes.
+func (w *treeResponse) waitForMemory(prepaidBytes int) error {
+	timeout := memoryWaitTimeout
+	if w.hasStarted {
+		timeout = blockRetryTimeout
+	}
+	w.budget.addWaitingBytes(prepaidBytes)
+	defer w.budget.addWaitingBytes(-prepaidBytes)
+	return retryUntil(w.request.Context(), timeout, isBusy, func() error {
+		next, err := w.budget.addDownload(w.ResponseWriter, priorityAdmitted, prepaidBytes, decodedLimitBytes)
+		if err == nil {
+			w.download = next
+		}
+		return err
+	})
+}
+
+// newBlockSource returns a source for the current download. It reserves memory for the blocks that it reads, up to heldCount of the largest size.
+func (w *treeResponse) newBlockSource(heldCount int) tree.Source {
 	var fetchedBytes atomic.Int64
-	return tree.Source{Budget: w, Fetch: func(_ context.Context, key record.Key) (data []byte, err error) {
+	current := w.download
+	// A refusal of memory is never retried here, where the download holds some.
+	isLinkBusy := func(code schema.Code) bool {
+		return isBusy(code) && w.isCommitted.Load() && current.getRefusedBytes() == 0
+	}
+	return tree.Source{Budget: current, Fetch: func(ctx context.Context, key record.Key) (data []byte, err error) {
+		current.addActiveReads(1)
+		defer current.addActiveReads(-1)
 		var countedBytes atomic.Int64 // A block counts once, although every attempt admits it.
-		err = w.retries.runStep(func() (err error) {
-			data, err = g.node.ReadRecord(key, func(size int) error {
-				return w.reserve(min(int(fetchedBytes.Add(int64(size)-countedBytes.Swap(int64(size)))), heldCount*size))
-			})
+		admit := func(size int) error {
+			return current.reserve(min(int(fetchedBytes.Add(int64(size)-countedBytes.Swap(int64(size)))), heldCount*size))
+		}
+		err = retryUntil(ctx, blockRetryTimeout, isLinkBusy, func() (err error) {
+			data, err = w.node.ReadRecord(key, admit)
 			return err
 		})
+		if err == nil {
+			err = admit(len(data)) // The node need not admit a small record.
+		}
 		return data, err
 	}}
+}
+
+// resolveEntry sets w.entry, unless the current download has done so.
+func (w *treeResponse) resolveEntry() error {
+	if w.entry != nil {
+		return nil
+	}
+	entry, err := w.newBlockSource(readAheadCount).Resolve(w.request.Context(), w.root, w.names...)
+	if err == nil {
+		w.entry = &entry
+	}
+	return err
+}
+
+// fileContent is the file of a treeResponse. After a wait for memory, it opens the file again.
+type fileContent struct{ response *treeResponse }
+
+// ReadAt implements io.ReaderAt.
+func (c fileContent) ReadAt(destination []byte, offset int64) (count int, err error) {
+	w := c.response
+	err = w.runAttempts(func() (err error) {
+		if count = 0; w.file == nil {
+			if err = w.resolveEntry(); err == nil {
+				w.file, err = w.entry.Open(w.request.Context())
+			}
+		}
+		if err == nil {
+			count, err = w.file.ReadAt(destination, offset)
+		}
+		return err
+	})
+	return count, err
+}
+
+// replayWriter omits the start of a repeated stream, which an earlier attempt has sent.
+type replayWriter struct {
+	destination io.Writer
+	// offset is the length of the current attempt's stream.
+	offset, sentBytes int64
+}
+
+func (w *replayWriter) Write(data []byte) (int, error) {
+	repeatedBytes := int(min(w.sentBytes-w.offset, int64(len(data))))
+	count, err := w.destination.Write(data[repeatedBytes:])
+	w.offset, w.sentBytes = w.offset+int64(repeatedBytes+count), w.sentBytes+int64(count)
+	return repeatedBytes + count, err
 }

@@ -58,8 +58,8 @@ func parseEntityBytes(text string) (tree.ByteRange, error) {
 	return tree.ByteRange{First: first, Last: last}, nil
 }
 
-// serveCAR streams the blocks that lead from root to names, and those below. A later block that cannot be read aborts the response.
-func (g *Gateway) serveCAR(w treeResponse, r *http.Request, root cid.Cid, names []string, mediaParameters map[string]string) error {
+// serveCAR streams the blocks that lead from w.root to w.names, and those below. A later block that cannot be read aborts the response.
+func (g *Gateway) serveCAR(w *treeResponse, r *http.Request, mediaParameters map[string]string) error {
 	options, err := parseCAROptions(r, mediaParameters)
 	if err != nil {
 		return err
@@ -67,32 +67,48 @@ func (g *Gateway) serveCAR(w treeResponse, r *http.Request, root cid.Cid, names 
 	if err := g.chargeRequest(r, g.limiters.cars, 1); err != nil {
 		return err
 	}
-	if err := w.reserve(treeRequestBytes); err != nil {
+	if err := w.admitStream(); err != nil {
 		return err
 	}
-	file, err := g.newBlockSource(w, readAheadCount+1).OpenCAR(r.Context(), root, names, options)
-	if err != nil {
-		return err
+	body, hasBody := &replayWriter{destination: w}, false
+	err = w.runAttempts(func() error {
+		file, err := w.newBlockSource(readAheadCount+1).OpenCAR(r.Context(), w.root, w.names, options)
+		if err != nil {
+			return err
+		}
+		if !w.hasStarted {
+			hasBody = writeCARHeader(w, r, file.GetRoot(), options)
+		}
+		if !hasBody {
+			return nil
+		}
+		w.isCommitted.Store(true)
+		body.offset = 0
+		return file.Write(r.Context(), body)
+	})
+	if err != nil && w.hasStarted {
+		_ = http.NewResponseController(w.ResponseWriter).Flush() // The client then sees a truncated body, and does not repeat the request.
+		panic(http.ErrAbortHandler)
 	}
+	return err
+}
+
+// writeCARHeader starts the response with the CAR file of the entry id.
+func writeCARHeader(w *treeResponse, r *http.Request, id cid.Cid, options tree.CAROptions) (hasBody bool) {
 	duplicates := "n"
 	if options.HasDuplicates {
 		duplicates = "y"
 	}
-	header, variant := w.Header(), crc64.Checksum(fmt.Append(nil, names, options), crc64.MakeTable(crc64.ECMA))
+	header, variant := w.Header(), crc64.Checksum(fmt.Append(nil, w.names, options), crc64.MakeTable(crc64.ECMA))
 	setContentHeaders(header, []string{carType + "; version=1; order=dfs; dups=" + duplicates})
-	etag := fmt.Sprintf(`"%s.car.%x"`, root, variant)
+	etag := fmt.Sprintf(`"%s.car.%x"`, w.root, variant)
 	header.Set("Etag", "W/"+etag)
-	header.Set("Content-Disposition", `attachment; filename="`+file.GetRoot().String()+`.car"`)
+	header.Set("Content-Disposition", `attachment; filename="`+id.String()+`.car"`)
 	header.Set("Accept-Ranges", "none")
 	if strings.Contains(r.Header.Get("If-None-Match"), etag) {
 		w.WriteHeader(http.StatusNotModified)
-		return nil
+		return false
 	}
 	w.WriteHeader(http.StatusOK)
-	w.retries.isCommitted.Store(true)
-	if r.Method != http.MethodHead && file.Write(r.Context(), w) != nil {
-		_ = http.NewResponseController(w.ResponseWriter).Flush() // The client then sees a truncated body, and does not repeat the request.
-		panic(http.ErrAbortHandler)
-	}
-	return nil
+	return r.Method != http.MethodHead
 }

@@ -13,9 +13,9 @@ import (
 
 const (
 	// largeReadLimitBytes is the part of the read budget up to which a download may exceed minRequestBytes.
-	// It is also the most that the decoded blocks of one download may take.
+	// It is also the most that one download may take.
 	largeReadLimitBytes = budgetBytes * 3 / 4
-	// decodedLimitBytes is the part up to which blocks may be decoded, so that large downloads block no lookup of a path.
+	// decodedLimitBytes is the part up to which blocks may be decoded and admitted downloads may grow, so that new downloads block neither.
 	decodedLimitBytes = budgetBytes * 7 / 8
 	// While reads are refused, a download is closed if its client accepts less than writeChunkBytes per defaultDownloadStallTimeout.
 	writeChunkBytes             = 256 << 10
@@ -25,25 +25,51 @@ const (
 )
 
 // readBudget bounds the record bytes that downloads hold, from before their transfer from peers until the response ends.
+//
+// No call blocks, and no download waits for memory while it holds some: it finishes first, and a new one continues its response.
 type readBudget struct {
 	stallTimeout time.Duration
 
-	mutex     sync.Mutex // protects the fields below, download.reservedBytes and download.decodedBytes
+	mutex     sync.Mutex // protects the fields below, and the share of each download
 	usedBytes int
-	downloads map[*download]struct{}
+	// waitingBytes is the sum that the responses without a download wait for. New requests for trees leave it free.
+	waitingBytes int
+	downloads    map[*download]struct{}
 }
 
 func newReadBudget() *readBudget {
 	return &readBudget{stallTimeout: defaultDownloadStallTimeout, downloads: map[*download]struct{}{}}
 }
 
+// downloadPriority selects the limit up to which a download may reserve.
+type downloadPriority int
+
+const (
+	priorityRecord downloadPriority = iota
+	// priorityLookup is that of a request for a tree until it is admitted, and priorityAdmitted from then on.
+	priorityLookup
+	priorityAdmitted
+)
+
+// downloadShare is the part of a readBudget that a download holds.
+type downloadShare struct {
+	// prepaidBytes is the least that the download counts, whatever it holds.
+	prepaidBytes, blockBytes, decodedBytes int
+}
+
+func (s downloadShare) getChargedBytes() int { return max(s.prepaidBytes, s.blockBytes+s.decodedBytes) }
+
 // download is a response and its share of a readBudget.
 type download struct {
 	http.ResponseWriter
 	budget *readBudget
-	// reservedBytes is zero after finish.
-	reservedBytes int
-	decodedBytes  int
+	downloadShare
+	priority downloadPriority
+	// refusedBytes is the largest share that was refused, and that the response may wait for.
+	refusedBytes int
+	// activeReadCount is the number of reads in progress. After finish, the last of them releases the share.
+	activeReadCount int
+	isFinished      bool
 	// lead is how far the client is ahead of the minimum rate.
 	lead time.Duration
 	// writeStartedAt is the start of the current write plus lead, and nil between writes.
@@ -52,18 +78,28 @@ type download struct {
 
 // startDownload reserves minRequestBytes. The caller must call finish.
 func (b *readBudget) startDownload(w http.ResponseWriter) (*download, error) {
+	return b.addDownload(w, priorityRecord, minRequestBytes, budgetBytes)
+}
+
+func (b *readBudget) addDownload(w http.ResponseWriter, priority downloadPriority, prepaidBytes, limitBytes int) (*download, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if err := b.reserveLocked(minRequestBytes, budgetBytes); err != nil {
+	if err := b.reserveLocked(prepaidBytes, limitBytes); err != nil {
 		return nil, err
 	}
-	started := &download{ResponseWriter: w, budget: b, reservedBytes: minRequestBytes}
+	started := &download{ResponseWriter: w, budget: b, downloadShare: downloadShare{prepaidBytes: prepaidBytes}, priority: priority}
 	b.downloads[started] = struct{}{}
 	return started, nil
 }
 
+func (b *readBudget) addWaitingBytes(byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waitingBytes += byteCount
+}
+
 func (b *readBudget) reserveLocked(byteCount, limitBytes int) error {
-	if b.usedBytes+byteCount <= limitBytes {
+	if byteCount <= 0 || b.usedBytes+byteCount <= limitBytes {
 		b.usedBytes += byteCount
 		return nil
 	}
@@ -73,58 +109,103 @@ func (b *readBudget) reserveLocked(byteCount, limitBytes int) error {
 			other.setWriteDeadline(now)
 		}
 	}
-	return newError(schema.CodeBusy, "reads in progress hold %d bytes, and %d more exceed the limit of %d", b.usedBytes, byteCount, limitBytes)
+	return newError(schema.CodeBusy, "reads in progress hold %d bytes, and %d more exceed the limit of %d", b.usedBytes, byteCount, max(limitBytes, 0))
 }
 
-// reserve raises the reservation to byteCount. It is an api.AdmitFunc.
+// resizeLocked replaces the share of d, unless that takes the budget past limitBytes. mayWait lets the response wait for a refused share.
+func (d *download) resizeLocked(share downloadShare, limitBytes int, mayWait bool) error {
+	if d.isFinished {
+		return context.Canceled // A file's read-ahead can outlive its request.
+	}
+	if share.getChargedBytes() > largeReadLimitBytes {
+		return newError(schema.CodeBadRequest, "the blocks and their links take more than the limit of %d bytes in memory; use \"fenwick export\"", largeReadLimitBytes)
+	}
+	err := d.budget.reserveLocked(share.getChargedBytes()-d.getChargedBytes(), limitBytes)
+	if err == nil {
+		d.downloadShare = share
+	} else if mayWait {
+		d.refusedBytes = max(d.refusedBytes, share.getChargedBytes())
+	}
+	return err
+}
+
+// reserve raises the reservation for blocks to byteCount. It is an api.AdmitFunc.
 func (d *download) reserve(byteCount int) error {
 	d.budget.mutex.Lock()
 	defer d.budget.mutex.Unlock()
-	if d.reservedBytes == 0 {
-		return context.Canceled // A file's read-ahead can outlive its request.
+	return d.reserveBlocksLocked(byteCount)
+}
+
+func (d *download) reserveBlocksLocked(byteCount int) error {
+	share := d.downloadShare
+	share.blockBytes = max(share.blockBytes, byteCount)
+	switch d.priority {
+	case priorityAdmitted:
+		return d.resizeLocked(share, decodedLimitBytes, true)
+	case priorityLookup:
+		return d.resizeLocked(share, largeReadLimitBytes-d.budget.waitingBytes, false)
+	default:
+		return d.resizeLocked(share, largeReadLimitBytes, false)
 	}
-	if byteCount <= d.reservedBytes {
-		return nil
+}
+
+// admitStream reserves treeRequestBytes for a response of many blocks, while a refusal can still be a 429.
+func (d *download) admitStream() error {
+	d.budget.mutex.Lock()
+	defer d.budget.mutex.Unlock()
+	err := d.reserveBlocksLocked(treeRequestBytes)
+	if err == nil {
+		d.priority = priorityAdmitted
 	}
-	if err := d.budget.reserveLocked(byteCount-d.reservedBytes, largeReadLimitBytes); err != nil {
-		return err
-	}
-	d.reservedBytes = byteCount
-	return nil
+	return err
 }
 
 // ReserveDecoded implements tree.Budget.
 func (d *download) ReserveDecoded(byteCount int) error {
 	d.budget.mutex.Lock()
 	defer d.budget.mutex.Unlock()
-	if d.reservedBytes == 0 {
-		return context.Canceled
-	}
-	if d.decodedBytes+byteCount > largeReadLimitBytes {
-		return newError(schema.CodeBadRequest, "the links of the blocks take more than the limit of %d bytes in memory; use \"fenwick export\"", largeReadLimitBytes)
-	}
-	if err := d.budget.reserveLocked(byteCount, decodedLimitBytes); err != nil {
-		return err
-	}
-	d.decodedBytes += byteCount
-	return nil
+	share := d.downloadShare
+	share.decodedBytes += byteCount
+	return d.resizeLocked(share, decodedLimitBytes, true)
 }
 
 // ReleaseDecoded implements tree.Budget.
 func (d *download) ReleaseDecoded(byteCount int) {
 	d.budget.mutex.Lock()
 	defer d.budget.mutex.Unlock()
-	byteCount = min(byteCount, d.decodedBytes) // finish has released everything.
-	d.budget.usedBytes -= byteCount
-	d.decodedBytes -= byteCount
+	share := d.downloadShare
+	share.decodedBytes -= byteCount
+	_ = d.resizeLocked(share, budgetBytes, false) // Fails only after finish, which releases everything.
 }
 
+func (d *download) getRefusedBytes() int {
+	d.budget.mutex.Lock()
+	defer d.budget.mutex.Unlock()
+	return d.refusedBytes
+}
+
+// addActiveReads counts reads that can outlive the request, and so keep its share.
+func (d *download) addActiveReads(readCount int) {
+	d.budget.mutex.Lock()
+	defer d.budget.mutex.Unlock()
+	d.activeReadCount += readCount
+	d.releaseIfUnusedLocked()
+}
+
+// finish may be called more than once.
 func (d *download) finish() {
 	d.budget.mutex.Lock()
 	defer d.budget.mutex.Unlock()
-	d.budget.usedBytes -= d.reservedBytes + d.decodedBytes
-	d.reservedBytes, d.decodedBytes = 0, 0
-	delete(d.budget.downloads, d)
+	d.isFinished = true
+	d.releaseIfUnusedLocked()
+}
+
+func (d *download) releaseIfUnusedLocked() {
+	if d.isFinished && d.activeReadCount == 0 {
+		d.budget.usedBytes -= d.getChargedBytes()
+		d.downloadShare = downloadShare{}
+		delete(d.budget.downloads, d)
+	}
 }
 
 func (d *download) setWriteDeadline(deadline time.Time) {

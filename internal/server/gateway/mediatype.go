@@ -15,7 +15,7 @@ import (
 const pdfType = "application/pdf"
 
 // selectMediaType returns a type for the file name that a browser never executes. HTML and SVG are shown as source.
-func selectMediaType(name string, file *tree.File) (string, error) {
+func selectMediaType(name string, file *io.SectionReader) (string, error) {
 	switch extension := strings.TrimPrefix(strings.ToLower(path.Ext(name)), "."); extension {
 	case "txt", "md", "csv", "tsv", "log", "json", "xml", "html", "htm", "svg", "css", "js":
 		prefix := make([]byte, min(file.Size(), tree.ChunkBytes))

@@ -71,7 +71,7 @@ func writePage[Page listingPage | errorPage](w http.ResponseWriter, status int, 
 }
 
 // serveDirectory writes an index page in which a subdirectory's link ends with "/", as rclone and wget expect.
-func (g *Gateway) serveDirectory(w treeResponse, r *http.Request, directory tree.Entry, hasParent bool) error {
+func serveDirectory(w *treeResponse, r *http.Request) error {
 	if !strings.HasSuffix(r.URL.Path, "/") {
 		// rclone gets such a URL only as a file. It would follow the redirect, and save the index in place of the directory.
 		if r.Method == http.MethodGet && isFromRclone(r) {
@@ -80,48 +80,75 @@ func (g *Gateway) serveDirectory(w treeResponse, r *http.Request, directory tree
 		sendRedirect(w, r, path.Base(r.URL.EscapedPath())+"/", http.StatusMovedPermanently)
 		return nil
 	}
-	if err := w.reserve(treeRequestBytes); err != nil {
+	if err := w.admitStream(); err != nil {
 		return err
 	}
-	links, err := directory.ListLinks(r.Context(), maxListedDirectoryBytes)
-	if err != nil {
+	if err := w.runAttempts(w.listLinks); err != nil {
 		return err
 	}
-	if r.Method == http.MethodHead {
-		links = nil
+	var itemErr error
+	page := listingPage{Path: strings.ToValidUTF8(r.URL.Path, "\ufffd"), HasParent: len(w.names) > 0, AlternativePrefixes: listAlternativeLinkPrefixes(r)}
+	page.Items = func(yield func(listingItem) bool) {
+		if r.Method != http.MethodHead {
+			itemErr = yieldItems(w, yield)
+		}
 	}
-	w.retries.isCommitted.Store(true)
-	page := listingPage{Path: strings.ToValidUTF8(r.URL.Path, "\ufffd"), HasParent: hasParent, Items: describeLinks(r, g.newBlockSource(w, listingConcurrency), links)}
-	page.AlternativePrefixes = listAlternativeLinkPrefixes(r)
-	if writePage(w, http.StatusOK, "listing", page) != nil || r.Context().Err() != nil {
+	w.isCommitted.Store(true)
+	if writePage(w, http.StatusOK, "listing", page) != nil || itemErr != nil {
 		panic(http.ErrAbortHandler) // Closes the connection, so that a partial index does not look complete.
 	}
 	return nil
 }
 
-// describeLinks yields an item for each of links, in order, until r is cancelled. It holds only listingBatchCount items at a time.
-func describeLinks(r *http.Request, source tree.Source, links []tree.Link) iter.Seq[listingItem] {
-	return func(yield func(listingItem) bool) {
-		for batch := range slices.Chunk(links, listingBatchCount) {
-			items := make([]listingItem, len(batch))
-			var group errgroup.Group
-			group.SetLimit(listingConcurrency)
-			for index, link := range batch {
-				group.Go(func() error {
-					items[index] = describeLink(r.Context(), source, link, isFromBrowser(r))
-					return r.Context().Err()
-				})
-			}
-			if group.Wait() != nil {
-				return
+// listLinks sets w.links, unless the current download has done so.
+func (w *treeResponse) listLinks() (err error) {
+	if w.links != nil {
+		return nil
+	}
+	if err = w.resolveEntry(); err == nil {
+		w.links, err = w.entry.ListLinks(w.request.Context(), maxListedDirectoryBytes)
+	}
+	return err
+}
+
+// yieldItems yields an item for each link of the directory, in order. It holds only listingBatchCount items at a time.
+func yieldItems(w *treeResponse, yield func(listingItem) bool) error {
+	yieldedCount := 0
+	return w.runAttempts(func() error {
+		if err := w.listLinks(); err != nil {
+			return err
+		}
+		source := w.newBlockSource(listingConcurrency)
+		for batch := range slices.Chunk(w.links[yieldedCount:], listingBatchCount) {
+			items, err := describeLinks(w, source, batch)
+			if err != nil {
+				return err
 			}
 			for _, item := range items {
-				if !yield(item) {
-					return
+				if yieldedCount++; !yield(item) {
+					return nil
 				}
 			}
 		}
+		return nil
+	})
+}
+
+// describeLinks fails if the request is cancelled or lacks memory, which does not make an entry unavailable.
+func describeLinks(w *treeResponse, source tree.Source, links []tree.Link) ([]listingItem, error) {
+	items := make([]listingItem, len(links))
+	group, ctx := errgroup.WithContext(w.request.Context())
+	group.SetLimit(listingConcurrency)
+	for index, link := range links {
+		group.Go(func() error {
+			items[index] = describeLink(ctx, source, link, isFromBrowser(w.request))
+			if refusedBytes := w.getRefusedBytes(); refusedBytes > 0 {
+				return newError(schema.CodeBusy, "the read budget lacks %d bytes for the index", refusedBytes)
+			}
+			return ctx.Err()
+		})
 	}
+	return items, group.Wait()
 }
 
 func describeLink(ctx context.Context, source tree.Source, link tree.Link, isForBrowser bool) listingItem {

@@ -19,21 +19,25 @@ const (
 )
 
 // serveTree serves /ipfs/{cid}/{path}: a block, a file, a directory listing or a CAR file.
-func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error {
-	w := treeResponse{retries: g.newRetryPolicy(r)}
-	err := w.retries.runStep(func() (err error) {
-		w.download, err = g.readBudget.startDownload(response)
-		return err
-	})
-	if err != nil {
+func (g *Gateway) serveTree(w http.ResponseWriter, r *http.Request) error {
+	if r.Method != http.MethodHead {
+		return g.serveTreeOnce(w, r)
+	}
+	// rclone silently omits a file whose HEAD fails.
+	isTemporary := func(code schema.Code) bool { return isBusy(code) || code == schema.CodeUnavailable }
+	return retryUntil(r.Context(), g.headRetryTimeout, isTemporary, func() error { return g.serveTreeOnce(w, r) })
+}
+
+func (g *Gateway) serveTreeOnce(response http.ResponseWriter, r *http.Request) (err error) {
+	w := &treeResponse{node: g.node, request: r}
+	if w.download, err = g.readBudget.addDownload(response, priorityLookup, minRequestBytes, budgetBytes); err != nil {
 		return err
 	}
-	defer w.finish()
-	root, names, err := tree.ParsePath(r.URL.Path)
-	if err != nil {
+	defer w.releaseMemory()
+	if w.root, w.names, err = tree.ParsePath(r.URL.Path); err != nil {
 		return err
 	}
-	if err := g.node.checkPath(root, names); err != nil {
+	if err := g.node.checkPath(w.root, w.names); err != nil {
 		return err
 	}
 	w.Header().Set("Vary", "Accept")
@@ -42,37 +46,39 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	if format.mediaType == carType {
-		return g.serveCAR(w, r, root, names, format.parameters)
+		return g.serveCAR(w, r, format.parameters)
 	}
 	isRaw := format.mediaType == rawBlockType
-	if isRaw && len(names) == 0 {
-		return g.serveBlock(w.download, r, root)
+	if isRaw && len(w.names) == 0 {
+		return g.serveBlock(w.download, r, w.root)
 	}
 
-	entry, err := g.newBlockSource(w, readAheadCount).Resolve(r.Context(), root, names...)
-	switch {
-	case err != nil:
+	if err := w.runAttempts(w.resolveEntry); err != nil {
 		return err
+	}
+	switch id := w.entry.CID; {
 	case isRaw:
-		return g.serveBlock(w.download, r, entry.CID)
-	case entry.Kind == tree.KindDirectory:
-		return g.serveDirectory(w, r, entry, len(names) > 0)
+		w.entry = nil // The block is read again.
+		return g.serveBlock(w.download, r, id)
+	case w.entry.Kind == tree.KindDirectory:
+		return serveDirectory(w, r)
 	case strings.HasSuffix(r.URL.Path, "/"):
 		return newError(schema.CodeNotFound, "%q is not a directory", r.URL.Path)
-	case entry.Kind == tree.KindSymlink:
-		return serveEntryContent(w, r, entry, []string{"inode/symlink"}, strings.NewReader(entry.Target))
+	case w.entry.Kind == tree.KindSymlink:
+		return serveEntryContent(w, r, id, []string{"inode/symlink"}, strings.NewReader(w.entry.Target))
+	default:
+		return serveFile(w, r, id, w.entry.Size)
 	}
-	if entry.CID.Type() != cid.Raw && r.Method != http.MethodHead { // The read-ahead is admitted while a refusal can still be a 429.
-		if err := w.reserve(treeRequestBytes); err != nil {
+}
+
+func serveFile(w *treeResponse, r *http.Request, id cid.Cid, size int64) error {
+	if id.Type() != cid.Raw && r.Method != http.MethodHead {
+		if err := w.admitStream(); err != nil {
 			return err
 		}
 	}
-	file, err := entry.Open(r.Context())
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	w.retries.isCommitted.Store(true)
+	file := io.NewSectionReader(fileContent{w}, 0, size)
+	w.isCommitted.Store(r.Method != http.MethodHead)
 	mediaType, err := selectMediaType(r.URL.Path, file)
 	if err != nil {
 		return err
@@ -80,8 +86,8 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 	if mediaType == pdfType { // A browser's viewer would run the document's scripts.
 		w.Header().Set("Content-Disposition", "attachment")
 	}
-	if entry.CID.Type() == cid.Raw {
-		if key, err := tree.ExtractKey(entry.CID); err == nil {
+	if id.Type() == cid.Raw {
+		if key, err := tree.ExtractKey(id); err == nil {
 			w.Header().Set("Repr-Digest", formatDigest(key))
 		}
 	}
@@ -90,7 +96,7 @@ func (g *Gateway) serveTree(response http.ResponseWriter, r *http.Request) error
 		r.Header.Del("Range")
 	}
 	// If a block after the first cannot be read, the connection closes before Content-Length bytes.
-	return serveEntryContent(w, r, entry, []string{mediaType}, file)
+	return serveEntryContent(w, r, id, []string{mediaType}, file)
 }
 
 func (g *Gateway) serveBlock(w *download, r *http.Request, id cid.Cid) error {
@@ -106,8 +112,8 @@ func (g *Gateway) serveBlock(w *download, r *http.Request, id cid.Cid) error {
 	return err
 }
 
-func serveEntryContent(w http.ResponseWriter, r *http.Request, entry tree.Entry, contentType []string, content io.ReadSeeker) error {
+func serveEntryContent(w http.ResponseWriter, r *http.Request, id cid.Cid, contentType []string, content io.ReadSeeker) error {
 	setContentHeaders(w.Header(), contentType)
-	w.Header().Set("Etag", `"`+entry.CID.String()+`"`)
+	w.Header().Set("Etag", `"`+id.String()+`"`)
 	return serveContent(w, r, content)
 }
