@@ -35,7 +35,7 @@ const minBlockCost = 512
 // maxInlineBytes is the limit of IPFS for a block inside its CID.
 const maxInlineBytes = 128
 
-// fetchConcurrency equals the number of blocks that boxo reads ahead in a file.
+// fetchConcurrency is the number of blocks that a File reads ahead.
 const fetchConcurrency = 10
 
 // Fetch returns the hash-verified bytes of a record. It must be safe for concurrent use.
@@ -125,6 +125,9 @@ func (s *blockService) Get(ctx context.Context, id cid.Cid) (ipld.Node, error) {
 		return nil, fmt.Errorf("decode block %s: %w", id, err)
 	}
 	node, err := decodeBlock(id, data)
+	if err == nil && id.Type() == cid.DagProtobuf {
+		err = checkBlockSizeCount(data) // boxo decodes the metadata of the nodes that it gets.
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: decode block %s: %w", ErrInvalid, id, err)
 	}

@@ -205,25 +205,13 @@ func (c *CAR) writeAll(ctx context.Context, block carBlock, depth int) error {
 		func(links []Link) []Link { return links }, func(_ int, child carBlock) error { return c.writeAll(ctx, child, depth+1) })
 }
 
-// decodeMetadata returns nil unless block is UnixFS in dag-pb.
-func decodeMetadata(block carBlock) *unixfs.FSNode {
-	if block.id.Type() != cid.DagProtobuf {
-		return nil
-	}
-	metadata, err := unixfs.FSNodeFromBytes(findProtobufData(block.data))
-	if err != nil {
-		return nil
-	}
-	return metadata
-}
-
 func (c *CAR) writeEntity(ctx context.Context, block carBlock) error {
-	switch metadata := decodeMetadata(block); {
-	case metadata == nil:
-	case metadata.Type() == unixfs.THAMTShard:
-		return c.writeShard(ctx, block, len(fmt.Sprintf("%X", metadata.Fanout()-1)), 0)
-	case metadata.Type() == unixfs.TFile || metadata.Type() == unixfs.TRaw:
-		first, last, size := c.options.Range.First, c.options.Range.Last, int64(min(metadata.FileSize(), math.MaxInt64))
+	switch metadata, err := decodeUnixFS(block.id, block.data); {
+	case err != nil:
+	case metadata.GetType() == unixfs.THAMTShard:
+		return c.writeShard(ctx, block, len(fmt.Sprintf("%X", metadata.GetFanout()-1)), 0)
+	case isFileType(metadata):
+		first, last, size := c.options.Range.First, c.options.Range.Last, int64(min(sumFileParts(metadata), math.MaxInt64))
 		if first < 0 {
 			first = max(size+first, 0)
 		}
@@ -248,12 +236,10 @@ func (c *CAR) writeShard(ctx context.Context, block carBlock, indexLength, depth
 func (c *CAR) writeFileRange(ctx context.Context, block carBlock, selected ByteRange, depth int) error {
 	var offsets []int64
 	return c.writeBlockAndLinks(ctx, block, depth, func(links []Link) (overlapping []Link) {
-		metadata, offset := decodeMetadata(block), int64(0)
-		for index, link := range links {
-			if metadata == nil || index >= metadata.NumChildren() {
-				break
-			}
-			end := offset + int64(min(metadata.BlockSize(index), uint64(math.MaxInt64-offset)))
+		metadata, _ := decodeUnixFS(block.id, block.data) // Any other block has no children in the file.
+		offset := int64(len(metadata.GetData()))
+		for index, size := range metadata.GetBlocksizes() {
+			link, end := links[index], offset+int64(min(size, uint64(math.MaxInt64-offset)))
 			if offset <= selected.Last && end > selected.First && selected.First <= selected.Last {
 				overlapping, offsets = append(overlapping, link), append(offsets, offset)
 			}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 
-	"github.com/ipfs/boxo/ipld/merkledag"
-	"github.com/ipfs/boxo/ipld/unixfs"
 	"github.com/ipfs/go-cid"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -22,62 +20,56 @@ type prefixMatcher struct {
 	buffer bytes.Buffer
 	// matchedBytes have been read from local, and are those of the stored file.
 	matchedBytes int64
+	// overheadBytes is as in checkFileLimits.
+	overheadBytes int64
 }
 
 // measureMatchingPrefix returns how many bytes at the start of local are those of an entry of KindFile, in whole blocks.
 // It compares a raw block by its hash, and so does not fetch it.
 func (e Entry) measureMatchingPrefix(ctx context.Context, local io.Reader) (int64, error) {
 	matcher := &prefixMatcher{source: e.source, local: local}
-	err := matcher.matchEntry(ctx, e, 0)
+	err := matcher.matchBlock(ctx, fileChild{e.CID, e.Size}, e.node.RawData(), 0)
 	if errors.Is(err, errDifferent) {
 		err = nil
 	}
 	return min(matcher.matchedBytes, e.Size), err
 }
 
-func (m *prefixMatcher) matchEntry(ctx context.Context, entry Entry, depth int) error {
-	if raw, isRaw := entry.node.(*merkledag.RawNode); isRaw {
-		return m.matchBytes(record.ComputeKey(raw.RawData()), uint64(entry.Size))
+func (m *prefixMatcher) matchBlock(ctx context.Context, child fileChild, block []byte, depth int) error {
+	node, err := decodeFileNode(child.id, block)
+	if err == nil {
+		err = child.checkSize(node.size)
 	}
-	metadata, err := unixfs.ExtractFSNode(entry.node)
-	links := entry.node.Links()
-	if err != nil || entry.Kind != KindFile || depth > maxDepth || len(links) != metadata.NumChildren() {
+	m.overheadBytes += getOverheadBytes(block, node.data)
+	if err != nil || depth > maxDepth || checkFileLimits(child.id, 0, m.overheadBytes) != nil {
 		return errDifferent
 	}
-	if len(links) == 0 {
-		return m.matchBytes(record.ComputeKey(metadata.Data()), uint64(len(metadata.Data())))
+	err = m.matchBytes(record.ComputeKey(node.data), int64(len(node.data)))
+	for index := 0; index < len(node.children) && err == nil; index++ {
+		err = m.matchLink(ctx, node.children[index], depth+1)
 	}
-	for index, link := range links {
-		startBytes, size := m.matchedBytes, metadata.BlockSize(index)
-		if err := m.matchLink(ctx, link.Cid, size, depth+1); err != nil {
-			return err
-		}
-		// A seek follows the declared sizes. Empty blocks could be repeated without end.
-		if size == 0 || uint64(m.matchedBytes-startBytes) != size {
-			m.matchedBytes = startBytes
-			return errDifferent
-		}
-	}
-	return nil
+	return err
 }
 
-func (m *prefixMatcher) matchLink(ctx context.Context, id cid.Cid, size uint64, depth int) error {
-	if key, err := ExtractKey(id); err == nil && id.Type() == cid.Raw {
-		return m.matchBytes(key, size)
+func (m *prefixMatcher) matchLink(ctx context.Context, child fileChild, depth int) error {
+	if key, err := ExtractKey(child.id); err == nil && child.id.Type() == cid.Raw {
+		err := m.matchBytes(key, child.size)
+		m.overheadBytes += getOverheadBytes(m.buffer.Bytes(), m.buffer.Bytes())
+		return err
 	}
-	child, err := m.source.Resolve(ctx, id)
+	block, err := m.source.fetchBlock(ctx, child.id)
 	if err != nil {
 		return err
 	}
-	return m.matchEntry(ctx, child, depth)
+	return m.matchBlock(ctx, child, block, depth)
 }
 
-func (m *prefixMatcher) matchBytes(expected record.Key, size uint64) error {
+func (m *prefixMatcher) matchBytes(expected record.Key, size int64) error {
 	m.buffer.Reset()
-	if _, err := m.buffer.ReadFrom(io.LimitReader(m.local, int64(min(size, record.MaxSize)))); err != nil {
+	if _, err := m.buffer.ReadFrom(io.LimitReader(m.local, min(size, record.MaxSize))); err != nil {
 		return err
 	}
-	if record.ComputeKey(m.buffer.Bytes()) != expected {
+	if int64(m.buffer.Len()) != size || record.ComputeKey(m.buffer.Bytes()) != expected {
 		return errDifferent
 	}
 	m.matchedBytes += int64(m.buffer.Len())

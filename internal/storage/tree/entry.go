@@ -17,7 +17,7 @@ import (
 	ipld "github.com/ipfs/go-ipld-format"
 )
 
-// maxBufferedBytes bounds the blocks of one lookup, and those that a File has fetched but not returned.
+// maxBufferedBytes bounds the blocks of one lookup, and those of a File, as in checkFileLimits.
 const maxBufferedBytes = 32 << 20
 
 // Kind is the type of an Entry.
@@ -92,21 +92,21 @@ func newEntry(source Source, node ipld.Node) (Entry, error) {
 		entry.Size = int64(len(raw.RawData()))
 		return entry, nil
 	}
-	metadata, err := unixfs.ExtractFSNode(node)
+	metadata, err := decodeUnixFS(entry.CID, node.RawData())
 	if err != nil {
-		return Entry{}, fmt.Errorf("%w: block %s is not UnixFS: %w", ErrInvalid, entry.CID, err)
+		return Entry{}, err
 	}
-	switch metadata.Type() {
+	switch metadata.GetType() {
 	case unixfs.TFile, unixfs.TRaw:
-		if entry.Size = int64(metadata.FileSize()); entry.Size < 0 {
-			return Entry{}, fmt.Errorf("%w: file %s declares %d bytes", ErrInvalid, entry.CID, metadata.FileSize())
+		if entry.Size, err = getFileSize(entry.CID, metadata); err != nil {
+			return Entry{}, err
 		}
 	case unixfs.TDirectory, unixfs.THAMTShard:
 		entry.Kind = KindDirectory
 	case unixfs.TSymlink:
-		entry.Kind, entry.Target = KindSymlink, string(metadata.Data())
+		entry.Kind, entry.Target = KindSymlink, string(metadata.Data)
 	default:
-		return Entry{}, fmt.Errorf("%w: block %s has the unsupported UnixFS type %v", ErrInvalid, entry.CID, metadata.Type())
+		return Entry{}, fmt.Errorf("%w: block %s has the unsupported UnixFS type %v", ErrInvalid, entry.CID, metadata.GetType())
 	}
 	return entry, nil
 }

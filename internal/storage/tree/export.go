@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// exportConcurrency is the number of directories and large files in progress. A large file holds up to 15 chunks.
+	// exportConcurrency is the number of directories and large files in progress. A large file holds about fetchConcurrency chunks.
 	exportConcurrency = 32
 	// maxDirectoryBytes holds a directory of about 3 million entries.
 	maxDirectoryBytes = 1 << 30
@@ -39,7 +39,7 @@ func (e Entry) copyFrom(ctx context.Context, offset int64, destination io.Writer
 	if _, err := file.Seek(offset, io.SeekStart); err != nil {
 		return err
 	}
-	_, err = io.CopyBuffer(destination, file, make([]byte, min(e.Size+1, ChunkBytes)))
+	_, err = io.CopyBuffer(destination, file, make([]byte, min(e.Size, ChunkBytes-1)+1))
 	return err
 }
 
@@ -219,7 +219,7 @@ func (x *exporter) matchSmallFile(ctx context.Context, link Link, name string, i
 	defer x.unbatchedSlots.Release(1)
 	return x.checkExistingFile(name, info, func(local io.Reader) (int64, error) {
 		matcher := prefixMatcher{source: x.source, local: local}
-		err := matcher.matchLink(ctx, link.CID, uint64(info.Size()), 0)
+		err := matcher.matchLink(ctx, fileChild{link.CID, info.Size()}, 0)
 		return matcher.matchedBytes, err
 	}) == nil
 }

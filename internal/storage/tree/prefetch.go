@@ -131,8 +131,8 @@ func (p *prefetcher) listChildren(parent *prefetchedBlock, data []byte) (childre
 	switch decoder := decoderByCodec[parent.codec]; {
 	case parent.isLast || len(parent.order) > orderIndexBytes*maxBlockDepth:
 	case parent.codec == cid.DagProtobuf:
-		metadata, err := unixfs.FSNodeFromBytes(findProtobufData(data))
-		isShard := err == nil && metadata.Type() == unixfs.THAMTShard
+		metadata, err := unmarshalUnixFS(data)
+		isShard := err == nil && metadata.GetType() == unixfs.THAMTShard
 		for link := range iterateProtobufFields(data, linksFieldNumber) {
 			if id, err := cid.Cast(findProtobufField(link, hashFieldNumber)); err == nil {
 				addChild(id, isShard && len(findProtobufField(link, nameFieldNumber)) == shardIndexLength)

@@ -1,0 +1,15 @@
+package mutation
+
+func init() {
+	registerMutations("filesizes", []mutation{
+		{"a block may differ from the size that its parent declares", detectByTest("storage/tree", "TestFileWithAWrongSizeFailsBeforeAnyWrongByte"), []edit{
+			{"storage/tree/unixfs.go", "if actualSize != c.size {", "if actualSize > 1<<62 {"},
+		}},
+		{"the blocks after the last byte are not read", detectByTest("storage/tree", "TestFileWithAWrongSizeFailsBeforeAnyWrongByte"), []edit{
+			{"storage/tree/file.go", "offset+int64(count) == c.frames[0].size {", "false {"},
+		}},
+		{"surplus blocksizes are decoded", detectByTest("storage/tree", "TestSurplusBlockSizesAreNotDecoded"), []edit{
+			{"storage/tree/unixfs.go", "if sizeCount > linkCount {", "if false {"},
+		}},
+	})
+}
