@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
@@ -93,8 +94,11 @@ func TestMistakeLiftsNoRule(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	now := time.Now()
 	expectState := func(step string, changeErr error, isValid, isFirstDenied, isSecondDenied bool) {
-		_, err := file.Reload()
+		_, _ = file.Reload(now)
+		now = now.Add(unverifiedCompletionDelay)
+		_, err := file.Reload(now)
 		first, second := file.IsDenied(getKey(cidV0), ""), file.IsDenied(getKey(legacyCID), "")
 		if changeErr != nil || (err == nil) != isValid || first != isFirstDenied || second != isSecondDenied {
 			t.Errorf("%s (%v): Reload() = %v, and the records are denied: %t, %t", step, changeErr, err, first, second)

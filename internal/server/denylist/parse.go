@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
 const (
@@ -22,19 +22,21 @@ const (
 	formatVersion  = 1
 	// maxHashFunctionCount bounds the work of one lookup.
 	maxHashFunctionCount = 8
+	// maxPathWordCount bounds the rules of one line whose path may have unescaped spaces.
+	maxPathWordCount = 32
 )
 
 var (
 	headerEndPattern = regexp.MustCompile(`(?m)^---[ \t]*$`)
-	lineEndReplacer  = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	wordPattern      = regexp.MustCompile(`[^\s\pZ\x{85}\v]+`)
+	// checksumPattern matches the start of a line of sha256sum. A file name follows, which may look like a rule.
+	checksumPattern = regexp.MustCompile(`^\\?[[:xdigit:]]{64} [ *]`)
+	lineEndReplacer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
 
 // Parse returns the valid rules of content, and an error that names the first invalid line, if any.
 func Parse(content string) (*List, error) {
-	list := &List{
-		keyRules: map[record.Key]decision{}, pathRules: map[record.Key][]pathRule{},
-		hashedRules: map[string]decision{}, legacyRules: map[record.Key]decision{},
-	}
+	list := newList()
 	content = lineEndReplacer.Replace(content)
 	var firstErr error
 	var lineNumber int32
@@ -48,8 +50,8 @@ func Parse(content string) (*List, error) {
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
-		rule, isAllowed := strings.CutPrefix(fields[0], "!")
-		if err := list.addRule(rule, fields[1:], decision{lineNumber, !isAllowed}); err != nil {
+		rule, isAllowed := strings.CutPrefix(strings.TrimSpace(line), "!")
+		if err := list.addLine(rule, decision{lineNumber, !isAllowed}); err != nil {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("line %d: rule %.200q: %w", lineNumber, fields[0], err))
 		} else {
 			list.ruleCount++
@@ -71,54 +73,106 @@ func checkHeader(text string) error {
 	return nil
 }
 
-// checkHints rejects the remainder of a path that has an unescaped space. The format defines no hint, so their values are ignored.
-func checkHints(hints []string) error {
-	for _, hint := range hints {
-		if strings.HasPrefix(hint, "#") {
-			break
-		}
-		if !strings.Contains(hint, ":") {
-			return fmt.Errorf("the path is followed by %.200q, expected a hint NAME:VALUE; write a space in a path as %%20", hint)
-		}
+// addLine adds the rule at the start of line. The words after it are hints or a comment, but may be meant as more of its path, or as
+// further rules. A denying line has those meanings too, even if it is invalid.
+func (l *List) addLine(line string, effect decision) error {
+	words := strings.Fields(line)
+	switch {
+	case len(words) == 0 || !strings.HasPrefix(line, words[0]):
+		return errors.New("expected a rule directly after \"!\"")
+	case len(words) == 1 || checksumPattern.MatchString(line):
+		return l.addRule(words[0], effect)
 	}
-	return nil
+	hints := words[1:]
+	if index := slices.IndexFunc(hints, func(word string) bool { return strings.HasPrefix(word, "#") }); index >= 0 {
+		hints = hints[:index]
+	}
+	_, escapedPath := splitRule(words[0])
+	otherRules, hintErr := checkHints(hints, escapedPath != "")
+	if !effect.isDenied && hintErr != nil {
+		return hintErr
+	}
+	if effect.isDenied && (escapedPath != "" || strings.HasSuffix(words[0], "/")) {
+		for _, bounds := range wordPattern.FindAllStringIndex(line, maxPathWordCount) {
+			if bounds[0] > 0 && bounds[1] < len(line) {
+				otherRules = append(otherRules, line[:bounds[1]])
+			}
+		}
+		otherRules = append(otherRules, line)
+	}
+	for _, rule := range otherRules {
+		_ = l.addRule(rule, effect) // The other meanings need not be valid.
+	}
+	if errors.Is(hintErr, errUnescapedSpace) {
+		return hintErr // The first word alone is an unrelated path.
+	}
+	return cmp.Or(l.addRule(words[0], effect), hintErr)
 }
 
-func (l *List) addRule(rule string, hints []string, effect decision) error {
+var errUnescapedSpace = errors.New("expected a hint NAME:VALUE; write a space in a path as %20")
+
+// checkHints rejects the words that are rules, which it returns, and the remainder of a path. The format defines no hint, so their values are ignored.
+func checkHints(hints []string, followsPath bool) (rules []string, err error) {
+	for _, hint := range hints {
+		if newList().addRule(hint, decision{}) == nil {
+			rules, err = append(rules, hint), cmp.Or(err, fmt.Errorf("it is followed by the rule %.200q, expected one rule on each line", hint))
+		} else if followsPath && !strings.Contains(hint, ":") {
+			err = cmp.Or(err, fmt.Errorf("the path is followed by %.200q, %w", hint, errUnescapedSpace))
+		}
+	}
+	return rules, err
+}
+
+// splitRule returns the key or CID of rule, and what follows its slash. A double hash has neither.
+func splitRule(rule string) (subject, escapedPath string) {
+	if strings.HasPrefix(rule, "//") || strings.HasPrefix(rule, "/ipns/") {
+		return "", ""
+	}
+	subject, escapedPath, _ = strings.Cut(strings.TrimPrefix(rule, "/ipfs/"), "/")
+	return subject, escapedPath
+}
+
+func (l *List) addRule(rule string, effect decision) error {
 	if doubleHash, isHashed := strings.CutPrefix(rule, "//"); isHashed {
 		return l.addDoubleHash(doubleHash, effect)
 	}
 	if strings.HasPrefix(rule, "/ipns/") {
 		return nil // A gateway resolves no names.
 	}
-	subject, escapedPath, _ := strings.Cut(strings.TrimPrefix(rule, "/ipfs/"), "/")
+	subject, escapedPath := splitRule(rule)
 	key, err := record.ParseKey(strings.TrimPrefix(subject, `\`)) // sha256sum marks an escaped name with a backslash.
 	if err != nil {
 		id, err := cid.Decode(subject)
 		if err != nil {
 			return errors.New("expected a key, a CID, /ipfs/CID[/PATH][*], /ipns/NAME or //DOUBLE-HASH")
 		}
-		if key, err = tree.ExtractKey(id); err != nil {
-			return nil //nolint:nilerr // The rule is valid, but no record has such a CID.
-		}
-	}
-	if escapedPath != "" {
-		if err := checkHints(hints); err != nil {
-			return err
+		var hasKey bool
+		if key, hasKey = findBlockKey(id); !hasKey {
+			return nil // The rule is valid, but a gateway serves no such CID.
 		}
 	}
 	escapedPath, isPrefix := strings.CutSuffix(escapedPath, "*")
-	path, err := url.PathUnescape(escapedPath)
-	if err != nil {
+	names, err := url.PathUnescape(escapedPath)
+	if err != nil && !effect.isDenied {
 		return err
+	} else if err != nil {
+		names = escapedPath // It is probably a name with a percent sign.
 	}
-	path = strings.Join(strings.FieldsFunc(path, func(character rune) bool { return character == '/' }), "/")
-	if path == "" && !isPrefix {
+	if pattern := (pathPattern{cleanPath(names, isPrefix), isPrefix}); pattern == (pathPattern{}) {
 		l.keyRules[key] = effect
 	} else {
-		l.pathRules[key] = append(l.pathRules[key], pathRule{effect, path, isPrefix})
+		l.pathRules[key] = append(l.pathRules[key], pathRule{effect, pattern})
 	}
-	return nil
+	return err
+}
+
+// cleanPath removes empty and dot segments, as the gateway does in a URL. The last segment of a prefix is only the start of a name.
+func cleanPath(names string, isPrefix bool) string {
+	var partialName string
+	if isPrefix {
+		names, partialName = path.Split(names)
+	}
+	return strings.Trim(strings.TrimSuffix(path.Clean("/"+names), "/")+"/"+partialName, "/")
 }
 
 // addDoubleHash adds both forms of the rule if text is valid as both.

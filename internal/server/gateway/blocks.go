@@ -114,7 +114,7 @@ func (w *treeResponse) newBlockSource(heldCount int) tree.Source {
 	isLinkBusy := func(code schema.Code) bool {
 		return isBusy(code) && w.isCommitted.Load() && current.getRefusedBytes() == 0
 	}
-	return tree.Source{Budget: current, Fetch: func(ctx context.Context, key record.Key) (data []byte, err error) {
+	source := tree.Source{Budget: current, Fetch: func(ctx context.Context, key record.Key) (data []byte, err error) {
 		current.addActiveReads(1)
 		defer current.addActiveReads(-1)
 		var countedBytes atomic.Int64 // A block counts once, although every attempt admits it.
@@ -130,6 +130,11 @@ func (w *treeResponse) newBlockSource(heldCount int) tree.Source {
 		}
 		return data, err
 	}}
+	if w.node.denylist != nil {
+		source.CheckBlock = w.node.checkBlock
+		source.CheckPath = func(path string) error { return w.node.checkPath(w.root, path) }
+	}
+	return source
 }
 
 // resolveEntry sets w.entry, unless the current download has done so.

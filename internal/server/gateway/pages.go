@@ -136,12 +136,13 @@ func yieldItems(w *treeResponse, yield func(listingItem) bool) error {
 
 // describeLinks fails if the request is cancelled or lacks memory, which does not make an entry unavailable.
 func describeLinks(w *treeResponse, source tree.Source, links []tree.Link) ([]listingItem, error) {
-	items := make([]listingItem, len(links))
+	items, pathPrefix := make([]listingItem, len(links)), strings.TrimPrefix(strings.Join(w.names, "/")+"/", "/")
 	group, ctx := errgroup.WithContext(w.request.Context())
 	group.SetLimit(listingConcurrency)
 	for index, link := range links {
 		group.Go(func() error {
-			items[index] = describeLink(ctx, source, link, isFromBrowser(w.request))
+			isWithheld := w.node.checkPath(w.root, pathPrefix+link.Name) != nil
+			items[index] = describeLink(ctx, source, link, isFromBrowser(w.request), isWithheld)
 			if refusedBytes := w.getRefusedBytes(); refusedBytes > 0 {
 				return newError(schema.CodeBusy, "the read budget lacks %d bytes for the index", refusedBytes)
 			}
@@ -151,7 +152,7 @@ func describeLinks(w *treeResponse, source tree.Source, links []tree.Link) ([]li
 	return items, group.Wait()
 }
 
-func describeLink(ctx context.Context, source tree.Source, link tree.Link, isForBrowser bool) listingItem {
+func describeLink(ctx context.Context, source tree.Source, link tree.Link, isForBrowser, isWithheld bool) listingItem {
 	item := listingItem{Name: strings.ToValidUTF8(link.Name, "\ufffd"), URL: getLinkPrefix(ctx) + url.PathEscape(link.Name), Detail: humanize.IBytes(link.Size)}
 	if link.CID.Type() == cid.Raw { // A raw block is always a file, so it need not be read.
 		return item
@@ -163,6 +164,7 @@ func describeLink(ctx context.Context, source tree.Source, link tree.Link, isFor
 		if !isForBrowser {
 			item.URL += "/"
 		}
+	case entry.Kind == tree.KindSymlink && isWithheld: // The target is its content.
 	case entry.Kind == tree.KindSymlink:
 		return listingItem{Name: item.Name, Target: fmt.Sprintf("%.256s", entry.Target)}
 	case entry.Kind == tree.KindDirectory:

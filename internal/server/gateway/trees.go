@@ -37,7 +37,7 @@ func (g *Gateway) serveTreeOnce(response http.ResponseWriter, r *http.Request) (
 	if w.root, w.names, err = tree.ParsePath(r.URL.Path); err != nil {
 		return err
 	}
-	if err := g.node.checkPath(w.root, w.names); err != nil {
+	if err := g.node.checkPath(w.root, strings.Join(w.names, "/")); err != nil {
 		return err
 	}
 	w.Header().Set("Vary", "Accept")

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"strings"
-
 	"github.com/ipfs/go-cid"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -10,7 +8,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
 	"github.com/fenwick-commons/fenwick/internal/server/denylist"
-	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
 // withholdingNode applies the denylist to each method of a node that reads records, and so to every route.
@@ -28,14 +25,16 @@ func (n withholdingNode) checkKey(key record.Key) error {
 	return nil
 }
 
-// checkPath is checkKey for the path names under root.
-func (n withholdingNode) checkPath(root cid.Cid, names []string) error {
-	key, err := tree.ExtractKey(root) // A CID that names no record fails later, unless it contains its block.
-	if path := strings.Join(names, "/"); err == nil && n.denylist.IsDenied(key, path) {
+// checkPath is checkKey for path under root. path has no leading or trailing slash.
+func (n withholdingNode) checkPath(root cid.Cid, path string) error {
+	if n.denylist.IsCIDDenied(root, path) {
 		return newError(schema.CodeWithheld, "%.500q is on this gateway's denylist", "/ipfs/"+root.String()+"/"+path)
 	}
 	return nil
 }
+
+// checkBlock is checkKey for the block id. A block inside its CID, and a rule for an unusual codec, escape ReadRecord.
+func (n withholdingNode) checkBlock(id cid.Cid) error { return n.checkPath(id, "") }
 
 // ReadRecord implements api.Node.
 func (n withholdingNode) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {

@@ -73,6 +73,11 @@ func getInlineBlock(id cid.Cid) (data []byte, isInline bool) {
 }
 
 func (s Source) fetchBlock(ctx context.Context, id cid.Cid) ([]byte, error) {
+	if s.CheckBlock != nil {
+		if err := s.CheckBlock(id); err != nil {
+			return nil, err
+		}
+	}
 	if data, isInline := getInlineBlock(id); isInline {
 		return data, nil
 	}

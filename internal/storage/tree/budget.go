@@ -38,6 +38,10 @@ type Source struct {
 	FetchSmall func(context.Context, record.Key) ([]byte, bool)
 	// Budget may be nil. Resolve releases what it reserves. What an open File or a list of links holds is the caller's to release.
 	Budget Budget
+	// CheckBlock, unless nil, is called before each block is read, also one that its CID contains. Its error ends the read.
+	CheckBlock func(cid.Cid) error
+	// CheckPath, unless nil, is called with the path from the root of each entry of which a CAR file has a block. Its error ends the file.
+	CheckPath func(path string) error
 
 	// prefetcher, unless nil, is asked first for a block that is not raw.
 	prefetcher *prefetcher

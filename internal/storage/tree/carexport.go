@@ -63,16 +63,23 @@ type CAR struct {
 	blocks []carBlock
 	output storage.WritableCar
 	queue  carQueue
+	paths  pathChecker
 }
 
 type carBlock struct {
 	id   cid.Cid
 	data []byte
+	// pathLength identifies the path of the block's entry in CAR.paths.
+	pathLength int
 }
 
 // OpenCAR resolves the entry that names lead to from root. Without names, root need not be UnixFS.
 func (s Source) OpenCAR(ctx context.Context, root cid.Cid, names []string, options CAROptions) (*CAR, error) {
-	c, id := &CAR{source: s, options: options}, root
+	c, id := &CAR{source: s, options: options, paths: pathChecker{check: s.CheckPath}}, root
+	pathLength, err := c.paths.checkNames(names)
+	if err != nil {
+		return nil, err
+	}
 	if len(names) > 0 {
 		var mutex sync.Mutex
 		recorder := s
@@ -89,7 +96,7 @@ func (s Source) OpenCAR(ctx context.Context, root cid.Cid, names []string, optio
 		c.blocks = slices.DeleteFunc(c.blocks, func(block carBlock) bool { return block.id == id || !options.HasPathBlocks })
 	}
 	data, err := s.fetchBlock(ctx, id)
-	c.blocks = append(c.blocks, carBlock{id: id, data: data})
+	c.blocks = append(c.blocks, carBlock{id: id, data: data, pathLength: pathLength})
 	if err == nil && options.Scope == ScopeAll {
 		var reservedBytes int
 		_, reservedBytes, err = c.listLinks(c.blocks[len(c.blocks)-1]) // A malformed root fails before the first byte.
@@ -177,9 +184,11 @@ func (c *CAR) writeBlockAndLinks(
 		return err
 	}
 	links = selectLinks(links)
+	indexLength := c.paths.getIndexLength(block)
 	for index := 0; index < len(links) && err == nil; index++ {
-		switch child := (carBlock{id: links[index].CID}); {
-		case c.isRepeated(ctx, child.id):
+		child, name := carBlock{id: links[index].CID}, links[index].Name
+		switch child.pathLength, err = c.paths.checkName(block.pathLength, name[min(indexLength, len(name)):]); {
+		case err != nil || c.isRepeated(ctx, child.id):
 		case child.id.Type() == cid.Raw:
 			err = c.queue.addRawLink(ctx, links[index])
 		default:
@@ -209,7 +218,7 @@ func (c *CAR) writeEntity(ctx context.Context, block carBlock) error {
 	switch metadata, err := decodeUnixFS(block.id, block.data); {
 	case err != nil:
 	case metadata.GetType() == unixfs.THAMTShard:
-		return c.writeShard(ctx, block, len(fmt.Sprintf("%X", metadata.GetFanout()-1)), 0)
+		return c.writeShard(ctx, block, getShardIndexLength(metadata.GetFanout()), 0)
 	case isFileType(metadata):
 		first, last, size := c.options.Range.First, c.options.Range.Last, int64(min(sumFileParts(metadata), math.MaxInt64))
 		if first < 0 {

@@ -88,7 +88,7 @@ func (q *carQueue) writeUntil(ctx context.Context, maxSlots int) error {
 			result.data, result.err = q.source.fetchBlock(ctx, first.id)
 		}
 		if result.err == nil {
-			result.err = q.write(ctx, carBlock{first.id, result.data})
+			result.err = q.write(ctx, carBlock{id: first.id, data: result.data})
 		}
 		if result.err != nil {
 			return result.err

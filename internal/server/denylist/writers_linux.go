@@ -1,0 +1,34 @@
+package denylist
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// findWriters takes a read lease, which the kernel refuses while the file is open for writing, and releases it at once.
+// Only the file's owner may take one. A writer that opens the file meanwhile causes a SIGIO, which the Go runtime ignores.
+func findWriters(path string) writerState {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return writersUnknown
+	}
+	defer unix.Close(descriptor)
+	var filesystem unix.Statfs_t
+	if err := unix.Fstatfs(descriptor, &filesystem); err != nil || isRemote(uint32(filesystem.Type)) {
+		return writersUnknown
+	}
+	switch _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK); {
+	case err == nil:
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK) // Closing releases it too, unless a child process has inherited it.
+		return writersAbsent
+	case errors.Is(err, unix.EAGAIN):
+		return writersPresent
+	}
+	return writersUnknown
+}
+
+// isRemote reports whether a filesystem refuses a lease with EAGAIN whenever its server has not delegated the file.
+func isRemote(filesystemType uint32) bool {
+	return filesystemType == unix.NFS_SUPER_MAGIC || filesystemType == unix.CIFS_SUPER_MAGIC || filesystemType == unix.SMB2_SUPER_MAGIC
+}

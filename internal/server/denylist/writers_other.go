@@ -1,0 +1,5 @@
+//go:build !linux
+
+package denylist
+
+func findWriters(string) writerState { return writersUnknown }
