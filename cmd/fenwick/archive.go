@@ -1,9 +1,6 @@
 package main
 
 import (
-	"errors"
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -115,17 +112,9 @@ With --car, PATH is a CAR file, whose blocks are verified and stored as they are
 	command.Flags().BoolVar(&options.IsCAR, "car", false, "PATH is a CAR file")
 	command.MarkFlagsMutuallyExclusive("parent", "force")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, `include entries whose name starts with "."; --hidden=false leaves them out`)
-	manifestPath := command.Flags().String("manifest", "", "write the blocks' keys to `FILE`, for \"fenwick check\"")
-	return bindDepositCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) (err error) {
+	command.Flags().StringVar(&options.ManifestPath, "manifest", "", "write the blocks' keys to `FILE`, for \"fenwick check\"; it replaces only an earlier such list")
+	return bindDepositCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
 		options.SkipHidden = !*includesHidden
-		if *manifestPath != "" {
-			file, createErr := os.Create(*manifestPath)
-			if createErr != nil {
-				return createErr
-			}
-			defer func() { err = errors.Join(err, file.Close()) }()
-			options.Manifest = file
-		}
 		return archive.Import(command.Context(), gateway, console, arguments[0], options)
 	})
 }

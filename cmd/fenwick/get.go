@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,7 +20,7 @@ func newGetCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addGatewayFlags(command)
-	outputPath := command.Flags().StringP("output", "o", "-", "write to `FILE` instead of stdout")
+	outputPath := command.Flags().StringP("output", "o", "-", "write to `FILE` instead of stdout; a file with other content is not replaced")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, err := client.ParseKey(strings.TrimSpace(arguments[0]))
 		if err != nil {
@@ -33,7 +35,10 @@ func newGetCommand() *cobra.Command {
 			return err
 		}
 		if *outputPath != "-" {
-			return outputfile.Replace(*outputPath, data)
+			return outputfile.Replace(*outputPath, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), func(existing io.Reader) bool {
+				content, err := io.ReadAll(io.LimitReader(existing, int64(len(data))+1))
+				return err == nil && bytes.Equal(content, data)
+			})
 		}
 		_, err = command.OutOrStdout().Write(data)
 		return err

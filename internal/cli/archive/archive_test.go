@@ -216,12 +216,10 @@ func TestImportAndExport(t *testing.T) {
 		t.Fatalf("Import printed %q and returned %v, expected no CID and ErrGroupFull", &f.stdout, err)
 	}
 	isFull.Store(false)
-	var blocks bytes.Buffer
-	must(0, Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: uploadOptions, Manifest: &blocks}))
+	must(0, Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: uploadOptions, ManifestPath: "blocks"}))
 	expectContains(t, f.stderr.String(), "2 records uploaded") // The failed chunk, and the root block, which comes last.
 	root := strings.TrimSpace(f.stdout.String())
 
-	writeFile("blocks", blocks.String())
 	must(0, Check(t.Context(), f.gateway, f.resetConsole(), "blocks", CheckOptions{MinCopies: 7}))
 	expectContains(t, f.stderr.String(), "44 ok") // 40 chunks, the file's root, the hidden file and 2 directories.
 
@@ -286,8 +284,8 @@ func TestCheckCoversEveryBlockOfImportedFiles(t *testing.T) {
 	for index := range shardedCount {
 		writeFile(fmt.Sprintf("input/sharded/%0200d", index), "small")
 	}
-	var blocks bytes.Buffer
-	root := f.importPath(t, "input", ImportOptions{Manifest: &blocks})
+	root := f.importPath(t, "input", ImportOptions{ManifestPath: "blocks"})
+	blocks := bytes.NewBuffer(must(os.ReadFile("blocks")))
 	writeFile("input/sums", fmt.Sprintf("%s  large\n", record.ComputeKey(large)))
 	var readKeys sync.Map
 	f.node.BeforeRead = func(key record.Key) error { readKeys.Store(key.String(), true); return nil }

@@ -74,12 +74,13 @@ func TestImportTreatsInputAsPutDoes(t *testing.T) {
 	writeFile("input/file", "content")
 	expectedRoot, expectedFile := f.importPath(t, "input", ImportOptions{}), f.importPath(t, "input/file", ImportOptions{})
 	must(0, syscall.Mkfifo("input/pipe", 0o600))
-	output, blocks := must(os.Create("input/cid")), must(os.Create("input/blocks"))
+	output := must(os.Create("input/cid"))
 	defer output.Close()
-	defer blocks.Close()
-	options := ImportOptions{UploadOptions: uploadOptions, SkipSpecial: true, Manifest: blocks}
+	options := ImportOptions{UploadOptions: uploadOptions, SkipSpecial: true, ManifestPath: "input/blocks"}
 	must(0, Import(t.Context(), f.gateway, Console{Stdout: output, Stderr: &f.stderr}, "input", options))
-	expectFile(t, "input/cid", expectedRoot+"\n")
+	// The second import finds the first one's manifest in its input.
+	must(0, Import(t.Context(), f.gateway, Console{Stdout: output, Stderr: &f.stderr}, "input", options))
+	expectFile(t, "input/cid", expectedRoot+"\n"+expectedRoot+"\n")
 
 	defer func(original *os.File) { os.Stdin = original }(os.Stdin)
 	os.Stdin = must(os.Open("input/file"))

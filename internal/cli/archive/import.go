@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -13,8 +12,8 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/fenwick-commons/fenwick/client"
-	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
@@ -25,40 +24,34 @@ type ImportOptions struct {
 	SkipHidden bool
 	// SkipSpecial leaves out devices, sockets and pipes, which otherwise fail.
 	SkipSpecial bool
-	// Manifest, if set, receives a line with the key and CID of each saved block, for Check.
-	Manifest io.Writer
-	// Parent, unless empty, is the "CID" or "CID/PATH" of an earlier import, whose blocks count as saved.
+	// ManifestPath, unless empty, gets a line with the key and CID of each block, for Check, once all are saved.
+	ManifestPath string
+	// Parent, unless empty, is the "CID" or "CID/PATH" of an earlier import, whose blocks are sent only if the gateway does not confirm them.
 	Parent string
 	// IsCAR makes the input a CAR file, whose blocks are stored as they are.
 	IsCAR bool
 }
 
 // Import saves the file or directory at path as UnixFS, or the blocks of a CAR file. It prints the CID only once every block is saved.
-// It saves the root block last, so a tree whose root is readable can be the parent of another.
+// It saves the root block last, so a failed import leaves no readable root.
 func Import(ctx context.Context, gateway *client.Client, console Console, path string, options ImportOptions) error {
+	blocks, err := openBlockManifest(options.ManifestPath, path)
+	if err != nil {
+		return fmt.Errorf("--manifest: %w", err)
+	}
+	defer blocks.close()
 	progress := startProgress(console, "import", true, func() int64 { return sumFileSizes(ctx, []string{path}, false) })
-	uploader, err := newUploader(ctx, gateway, options.UploadOptions, progress, func(entry manifest.Entry) (err error) {
-		if options.Manifest != nil {
-			_, err = fmt.Fprintln(options.Manifest, entry)
-		}
-		return err
-	})
+	uploader, err := newUploader(ctx, gateway, options.UploadOptions, progress, blocks.addEntry)
 	if err != nil {
 		return err
 	}
-	if uploader.isSaved, err = readParentKeys(ctx, gateway, options.Parent, progress); err != nil {
+	if uploader.isProbablySaved, err = readParentKeys(ctx, gateway, options.Parent, progress); err != nil {
 		return fmt.Errorf("--parent: %w", err)
 	}
 	hiddenCount, firstHiddenPath := 0, ""
-	outputs := statOutputs(console.Stdout, console.Stderr, options.Manifest)
+	outputs := statOutputs(console.Stdout, console.Stderr, blocks.getExisting())
 	roots, err := importInput(ctx, path, options.IsCAR, tree.Importer{
-		Store: func(id cid.Cid, item record.Record) error {
-			if options.Manifest == nil && uploader.isSaved[item.Key] { // No output has the block's name.
-				uploader.countSkipped(item)
-				return ctx.Err()
-			}
-			return uploader.add(id.String(), item)
-		},
+		Store:      func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
 		BeforeRoot: uploader.flush,
 		SkipName: func(path, name string) bool {
 			isHidden := options.SkipHidden && strings.HasPrefix(name, ".")
@@ -77,6 +70,9 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	})
 	if err := uploader.finish(err); err != nil {
 		return err
+	}
+	if err := blocks.commit(); err != nil {
+		return fmt.Errorf("every block is saved, but --manifest has failed: %w", err)
 	}
 	if hiddenCount > 0 {
 		progress.printMessage("left out %d hidden entries, such as %q", hiddenCount, firstHiddenPath)
@@ -99,7 +95,7 @@ func importInput(ctx context.Context, path string, isCAR bool, importer tree.Imp
 		defer file.Close()
 		return importer.ImportCAR(ctx, file)
 	case path == stdinPath:
-		root, err := importer.ImportStream(os.Stdin)
+		root, err := importer.ImportStream(inputfile.NewReader(os.Stdin))
 		return []cid.Cid{root}, err
 	}
 	root, err := importer.Import(ctx, path)
@@ -115,16 +111,16 @@ func readParentKeys(ctx context.Context, gateway *client.Client, source string, 
 	if err != nil {
 		return nil, err
 	}
-	isSaved := map[record.Key]bool{}
-	return isSaved, newSource(gateway).WalkBlocks(ctx, parent.CID, trimSource(source), func(blocks tree.Blocks) error {
+	isInParent := map[record.Key]bool{}
+	return isInParent, newSource(gateway).WalkBlocks(ctx, parent.CID, trimSource(source), func(blocks tree.Blocks) error {
 		if blocks.Err != nil {
 			if ctx.Err() == nil {
-				progress.printMessage("--parent: %q is unreadable, so its blocks do not count as saved: %v", blocks.Path, blocks.Err)
+				progress.printMessage("--parent: %q is unreadable, so its blocks may be sent again: %v", blocks.Path, blocks.Err)
 			}
 			return ctx.Err()
 		}
 		for _, key := range blocks.Keys {
-			isSaved[key] = true
+			isInParent[key] = true
 		}
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
 )
 
 // stdinPath is the path argument that selects standard input.
@@ -101,9 +102,9 @@ func readRecordFile(path string, outputs []fs.FileInfo) (data []byte, err error)
 		return nil, errOwnOutput
 	}
 	if info.Size() <= record.MaxSize {
-		// The size is only a hint: a pipe reports 0, and a file may grow.
+		// The size is only a hint: a pipe reports 0.
 		content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-		if _, err := content.ReadFrom(io.LimitReader(file, record.MaxSize+1)); err != nil || content.Len() <= record.MaxSize {
+		if _, err := content.ReadFrom(io.LimitReader(inputfile.NewReader(file), record.MaxSize+1)); err != nil || content.Len() <= record.MaxSize {
 			return content.Bytes(), err
 		}
 	}

@@ -28,7 +28,7 @@ const (
 	// MaxParallelism is the limit of UploadOptions.Parallelism.
 	MaxParallelism = 1024
 
-	// A window also ends at maxEntryCount entries, which include the repeated and the saved ones.
+	// A window also ends at maxEntryCount entries, which include the repeated ones.
 	maxEntryCount = 2 * maxWindowKeyCount
 	// markSaved samples sampleCount of a window's records of at most maxSampledBytes.
 	sampleCount     = 16
@@ -75,8 +75,8 @@ type uploader struct {
 	slots, batchSlots *semaphore.Weighted
 	pending           uploadWindow
 	windowCount       int
-	// isSaved has keys that need no request. It may be nil.
-	isSaved map[record.Key]bool
+	// isProbablySaved has keys for which markSaved always asks. It may be nil.
+	isProbablySaved map[record.Key]bool
 	// isBatchRouteRefused is set once a gateway or a proxy has refused a request with several records.
 	isBatchRouteRefused atomic.Bool
 	// quotaRefusal stops further requests. Those in progress finish, because the gateway saves and charges their records.
@@ -108,13 +108,10 @@ func (u *uploader) add(name string, item record.Record) error {
 		u.pending.uploads = map[record.Key]*upload{}
 	}
 	u.pending.entries = append(u.pending.entries, manifest.Entry{Key: item.Key, Name: name})
-	switch {
-	case u.isSaved[item.Key]:
-		u.countSkipped(item)
-	case u.pending.uploads[item.Key] == nil:
+	if u.pending.uploads[item.Key] == nil {
 		u.pending.uploads[item.Key] = &upload{Record: item}
 		u.pending.byteCount += len(item.Data)
-	default:
+	} else {
 		u.progress.advance(len(item.Data))
 	}
 	if len(u.pending.uploads) < getWindowKeyCount(u.windowCount) && len(u.pending.entries) < maxEntryCount && u.pending.byteCount < maxWindowBytes {
@@ -148,19 +145,19 @@ func (u *uploader) flush() error {
 }
 
 // markSaved sets wasSaved for those of the ascending uploads that are saved. In a large network, asking for a small record costs as much as
-// uploading it, so it asks for the large records and a sample of the small ones, and for the rest only if one of those is saved.
+// uploading it, so it asks for the large and the probably saved records and a sample of the others, and for the rest only if one of the sample is saved.
 func (u *uploader) markSaved(ctx context.Context, uploads []*upload) error {
-	var sampled, remaining []*upload
+	var asked, remaining []*upload
 	stride := (len(uploads) + sampleCount - 1) / sampleCount
 	for index, item := range uploads {
-		if index%stride == 0 || len(item.Data) > maxSampledBytes {
-			sampled = append(sampled, item)
+		if index%stride == 0 || len(item.Data) > maxSampledBytes || u.isProbablySaved[item.Key] {
+			asked = append(asked, item)
 		} else {
 			remaining = append(remaining, item)
 		}
 	}
-	err := u.confirmUploads(ctx, sampled)
-	if err == nil && slices.ContainsFunc(sampled, func(item *upload) bool { return item.wasSaved }) {
+	err := u.confirmUploads(ctx, asked)
+	if err == nil && slices.ContainsFunc(asked, func(item *upload) bool { return item.wasSaved && !u.isProbablySaved[item.Key] }) {
 		err = u.confirmUploads(ctx, remaining)
 	}
 	return err
@@ -302,7 +299,7 @@ func isRequestFailure(err error) bool {
 func (u *uploader) reportWindow(window uploadWindow) error {
 	for _, entry := range window.entries {
 		switch item := window.uploads[entry.Key]; {
-		case item == nil || item.err == nil:
+		case item.err == nil:
 			if err := u.reportSaved(entry); err != nil {
 				return err
 			}

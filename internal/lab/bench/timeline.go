@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
 // sampleInterval costs each node 4 status requests a second.
@@ -18,6 +19,9 @@ const sampleInterval = 250 * time.Millisecond
 func (c *cluster) recordTimeline(ctx context.Context, path string, phase func() error) error {
 	if path == "" {
 		return phase()
+	}
+	if err := outputfile.CheckOverwrite(path, nil); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
 // uploadLog writes one CSV row for each upload, so that an operator can match failures and delays with faults.
@@ -19,6 +21,9 @@ type uploadLog struct {
 }
 
 func createUploadLog(path string) (*uploadLog, error) {
+	if err := outputfile.CheckOverwrite(path, nil); err != nil {
+		return nil, err
+	}
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err

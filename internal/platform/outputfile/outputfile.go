@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -60,17 +61,65 @@ func checkAbsent(root *os.Root, name string) error {
 	return nil
 }
 
-// Replace is os.WriteFile, except that a failure leaves the caller's own regular file at path as it was, if its directory allows a rename.
-func Replace(path string, data []byte) error {
+// ErrOtherContent reports an existing entry that a command must not replace. It wraps fs.ErrExist.
+var ErrOtherContent = fmt.Errorf("%w with other content, and is not replaced", fs.ErrExist)
+
+// CheckOverwrite fails with ErrOtherContent if writing to path would destroy content, unless isOwnOutput, which may be nil, accepts that content.
+// An empty file, a device or a pipe has none.
+func CheckOverwrite(path string, isOwnOutput func(io.Reader) bool) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!info.Mode().IsRegular() || info.Size() == 0) {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if isOwnOutput == nil || !isOwnOutput(file) {
+		return fmt.Errorf("%q: %w", path, ErrOtherContent)
+	}
+	return nil
+}
+
+// Replace writes content to path, if CheckOverwrite allows it. It renames a new file if that can stand for the existing one, and otherwise writes in place.
+func Replace(path string, content *io.SectionReader, isOwnOutput func(io.Reader) bool) error {
+	if err := CheckOverwrite(path, isOwnOutput); err != nil {
+		return err
+	}
 	existing, err := os.Lstat(path)
 	if err != nil || isReplaceable(existing) {
-		err := replaceByRename(path, data, existing)
+		err := replaceByRename(path, content, existing)
 		// A bind mount gives EBUSY, or EROFS in a read-only container.
 		if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EBUSY) && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 	}
-	return os.WriteFile(path, data, 0o666)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeInPlace(file, content), file.Close())
+}
+
+// writeInPlace writes the bytes beyond a regular file's end first, so that a full disk leaves the file as it was.
+func writeInPlace(file *os.File, content *io.SectionReader) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		_, err := io.Copy(file, io.NewSectionReader(content, 0, content.Size()))
+		return err
+	}
+	sharedBytes := min(info.Size(), content.Size())
+	if _, err := io.Copy(io.NewOffsetWriter(file, sharedBytes), io.NewSectionReader(content, sharedBytes, content.Size()-sharedBytes)); err != nil {
+		return errors.Join(err, file.Truncate(info.Size()))
+	}
+	if _, err := io.Copy(file, io.NewSectionReader(content, 0, sharedBytes)); err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(content.Size()), file.Sync())
 }
 
 // isReplaceable reports whether a new file can stand for existing: not a device, a pipe or a link such as /dev/stdout, not write-protected,
@@ -81,7 +130,7 @@ func isReplaceable(existing fs.FileInfo) bool {
 }
 
 // replaceByRename gives the new file the permissions of existing, unless that is nil.
-func replaceByRename(path string, data []byte, existing fs.FileInfo) error {
+func replaceByRename(path string, content *io.SectionReader, existing fs.FileInfo) error {
 	directory, name := filepath.Split(path)
 	root, err := os.OpenRoot(cmp.Or(directory, "."))
 	if err != nil {
@@ -92,7 +141,7 @@ func replaceByRename(path string, data []byte, existing fs.FileInfo) error {
 		if existing != nil {
 			_ = file.Chmod(existing.Mode().Perm()) // Some filesystems have no permissions.
 		}
-		_, err := file.Write(data)
+		_, err := io.Copy(file, io.NewSectionReader(content, 0, content.Size()))
 		return err
 	})
 	if err != nil {

@@ -5,7 +5,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -59,12 +61,42 @@ func TestCreateKeepsEntryThatAppearsMeanwhile(t *testing.T) {
 	expectOnlyFile(t, "file", "other")
 }
 
+func replaceAnyContent(path, content string) error {
+	return Replace(path, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), func(io.Reader) bool { return true })
+}
+
+// failingReaderAt has only the bytes before its value.
+type failingReaderAt int64
+
+func (r failingReaderAt) ReadAt(destination []byte, offset int64) (int, error) {
+	if count := max(int(int64(r)-offset), 0); count < len(destination) {
+		return count, syscall.ENOSPC
+	}
+	return len(destination), nil
+}
+
+func TestFailedReplaceKeepsTheFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	requireNoError(t, os.WriteFile("file", []byte("old"), 0o600))
+	linkPath := filepath.Join(t.TempDir(), "link")
+	requireNoError(t, os.Symlink(filepath.Join(os.Getenv("PWD"), "file"), linkPath))
+	for _, path := range []string{"file", linkPath} {
+		if err := Replace(path, io.NewSectionReader(failingReaderAt(10), 0, 20), func(io.Reader) bool { return true }); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("Replace(%q) = %v, expected ENOSPC", path, err)
+		}
+		if err := Replace(path, io.NewSectionReader(failingReaderAt(10), 0, 5), nil); !errors.Is(err, ErrOtherContent) {
+			t.Errorf("Replace(%q) without isOwnOutput = %v, expected ErrOtherContent", path, err)
+		}
+		expectOnlyFile(t, "file", "old")
+	}
+}
+
 func TestReplaceKeepsPermissionsAndLinks(t *testing.T) {
 	t.Chdir(t.TempDir())
 	requireNoError(t, os.WriteFile("file", []byte("old"), 0o600))
 	requireNoError(t, os.Symlink("file", "link"))
 	for _, path := range []string{"file", "link"} {
-		requireNoError(t, Replace(path, []byte(path)))
+		requireNoError(t, replaceAnyContent(path, path))
 	}
 	requireNoError(t, os.Remove("link"))
 	expectOnlyFile(t, "file", "link")
@@ -77,7 +109,7 @@ func TestReplaceKeepsOtherNamesOfTheFile(t *testing.T) {
 	t.Chdir(t.TempDir())
 	requireNoError(t, os.WriteFile("file", []byte("old"), 0o600))
 	requireNoError(t, os.Link("file", "other"))
-	requireNoError(t, Replace("other", []byte("new")))
+	requireNoError(t, replaceAnyContent("other", "new"))
 	requireNoError(t, os.Remove("other"))
 	expectOnlyFile(t, "file", "new")
 }

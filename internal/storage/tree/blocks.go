@@ -60,8 +60,8 @@ func ExtractKey(id cid.Cid) (key record.Key, err error) {
 	return key, nil
 }
 
-// getInlineBlock returns the block that id contains, if it uses the identity hash. Such a block is no record.
-func getInlineBlock(id cid.Cid) (data []byte, isInline bool) {
+// GetInlineBlock returns the block that id contains, if it uses the identity hash. Such a block is no record.
+func GetInlineBlock(id cid.Cid) (data []byte, isInline bool) {
 	if prefix := id.Prefix(); prefix.MhType != multihash.IDENTITY || prefix.MhLength > maxInlineBytes {
 		return nil, false
 	}
@@ -78,7 +78,7 @@ func (s Source) fetchBlock(ctx context.Context, id cid.Cid) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if data, isInline := getInlineBlock(id); isInline {
+	if data, isInline := GetInlineBlock(id); isInline {
 		return data, nil
 	}
 	key, err := ExtractKey(id)

@@ -202,7 +202,7 @@ func (c *CAR) writeBlockAndLinks(
 
 // isRepeated reports whether the file needs nothing more at and below the block id. With another scope, it may need other children than before.
 func (c *CAR) isRepeated(ctx context.Context, id cid.Cid) bool {
-	if _, isInline := getInlineBlock(id); isInline || c.options.HasDuplicates || c.options.Scope != ScopeAll {
+	if _, isInline := GetInlineBlock(id); isInline || c.options.HasDuplicates || c.options.Scope != ScopeAll {
 		return false
 	}
 	isWritten, _ := c.output.Has(ctx, id.KeyString()) // It fails only for a malformed CID.

@@ -2,11 +2,11 @@ package tree
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/ipfs/go-cid"
 	car "github.com/ipld/go-car/v2"
@@ -24,27 +24,33 @@ type blockID struct {
 }
 
 // ImportCAR verifies and stores each block of a CAR file of version 1 or 2, and returns its roots. It fails if a root leads to a block
-// that the file lacks. It stores the roots last, and holds about 150 bytes for each block in memory.
+// that the file lacks, or to a file or directory that Export would refuse. It stores the roots last, and holds about 200 bytes for each block in memory.
 func (i Importer) ImportCAR(ctx context.Context, content io.Reader) ([]cid.Cid, error) {
-	// The buffer also hides the Seek of a pipe, which go-car would call.
-	reader, err := car.NewBlockReader(bufio.NewReaderSize(content, carBufferBytes),
-		car.MaxAllowedSectionSize(maxCARSectionBytes), car.MaxAllowedHeaderSize(record.MaxSize))
+	var reader *car.BlockReader
+	stream, err := newCARStream(content)
+	if err == nil {
+		reader, err = car.NewBlockReader(stream, car.MaxAllowedSectionSize(maxCARSectionBytes), car.MaxAllowedHeaderSize(record.MaxSize))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: read the header of the CAR file: %w", ErrInvalid, err)
 	}
 	if len(reader.Roots) == 0 {
 		return nil, fmt.Errorf("%w: the CAR file has no root", ErrInvalid)
 	}
-	importer := carImporter{Importer: i, linksByBlock: map[blockID][]cid.Cid{}, rootBlocks: map[blockID][]byte{}}
+	importer := carImporter{Importer: i, shapes: carChecker{}, rootBlocks: map[blockID][]byte{}}
 	for _, root := range reader.Roots {
 		if id, err := newBlockID(root); err == nil {
 			importer.rootBlocks[id] = nil
 		}
 	}
 	for index := 0; ctx.Err() == nil; index++ {
+		sectionOffset := stream.offset
 		block, err := reader.Next()
 		if err == io.EOF { //nolint:errorlint // go-car returns it unwrapped at the end.
-			return reader.Roots, importer.storeRoots(reader.Roots)
+			if err := stream.checkEnd(sectionOffset); err != nil {
+				return nil, err
+			}
+			return reader.Roots, importer.storeRoots(ctx, reader.Roots)
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: read block %d of the CAR file, which may have up to %d bytes: %w", ErrInvalid, index, record.MaxSize, err)
 		}
@@ -62,22 +68,22 @@ func newBlockID(id cid.Cid) (blockID, error) {
 
 type carImporter struct {
 	Importer
-	linksByBlock map[blockID][]cid.Cid
-	rootBlocks   map[blockID][]byte
+	shapes     carChecker
+	rootBlocks map[blockID][]byte
 }
 
 func (i carImporter) addBlock(id cid.Cid, data []byte) error {
-	if _, isInline := getInlineBlock(id); isInline {
+	if _, isInline := GetInlineBlock(id); isInline {
 		return nil
 	}
 	block, err := newBlockID(id)
-	if _, isRepeated := i.linksByBlock[block]; err != nil || isRepeated {
+	if _, isRepeated := i.shapes[block]; err != nil || isRepeated {
 		return err
 	}
 	if len(data) > record.MaxSize {
 		return fmt.Errorf("%w: block %s has %d bytes, the limit is %d bytes", ErrInvalid, id, len(data), record.MaxSize)
 	}
-	if i.linksByBlock[block], err = ListChildren(id, data); err != nil {
+	if i.shapes[block], err = newBlockShape(id, data); err != nil {
 		return err
 	}
 	if _, isRoot := i.rootBlocks[block]; isRoot {
@@ -87,8 +93,8 @@ func (i carImporter) addBlock(id cid.Cid, data []byte) error {
 	return i.Store(id, record.Record{Key: block.key, Data: data})
 }
 
-func (i carImporter) storeRoots(roots []cid.Cid) error {
-	if err := i.checkComplete(roots); err != nil {
+func (i carImporter) storeRoots(ctx context.Context, roots []cid.Cid) error {
+	if err := i.shapes.checkRoots(ctx, roots); err != nil {
 		return err
 	}
 	if err := i.startRoot(); err != nil {
@@ -104,33 +110,35 @@ func (i carImporter) storeRoots(roots []cid.Cid) error {
 	return nil
 }
 
-func (i carImporter) checkComplete(roots []cid.Cid) error {
-	for pending := slices.Clone(roots); len(pending) > 0; {
-		id := pending[len(pending)-1]
-		targets, err := i.takeTargets(id)
-		if err != nil {
-			return err
-		}
-		pending = append(pending[:len(pending)-1], targets...)
-	}
-	return nil
+// carStream tells the end of a CAR file from a truncation, for both of which go-car can return io.EOF. It also hides the Seek of a pipe, which go-car would call.
+type carStream struct {
+	buffer *bufio.Reader
+	offset uint64
+	// dataEnd is the offset at which the blocks of a file of version 2 end, or 0.
+	dataEnd uint64
 }
 
-var errIncompleteCAR = errors.New("the CAR file is truncated or partial")
+func newCARStream(content io.Reader) (*carStream, error) {
+	buffer, header := bufio.NewReaderSize(content, carBufferBytes), car.Header{}
+	start, err := buffer.Peek(car.PragmaSize + car.HeaderSize)
+	if encoded, isVersion2 := bytes.CutPrefix(start, car.Pragma); isVersion2 {
+		_, err = header.ReadFrom(bytes.NewReader(encoded))
+	} else if errors.Is(err, io.EOF) { // A file of version 1 can be shorter.
+		err = nil
+	}
+	return &carStream{buffer: buffer, dataEnd: header.DataOffset + header.DataSize}, err
+}
 
-// takeTargets returns what the block id links to, or nothing if it has done so before.
-func (i carImporter) takeTargets(id cid.Cid) ([]cid.Cid, error) {
-	if data, isInline := getInlineBlock(id); isInline {
-		return ListChildren(id, data)
+func (s *carStream) Read(destination []byte) (int, error) {
+	count, err := s.buffer.Read(destination)
+	s.offset += uint64(count)
+	return count, err
+}
+
+// checkEnd fails unless the stream has ended at sectionOffset, where the next block would start.
+func (s *carStream) checkEnd(sectionOffset uint64) error {
+	if s.offset != sectionOffset || s.offset < s.dataEnd {
+		return fmt.Errorf("%w: %w: it ends after %d bytes, before the end of a block", ErrInvalid, errIncompleteCAR, s.offset)
 	}
-	block, err := newBlockID(id)
-	if err != nil {
-		return nil, err
-	}
-	targets, isPresent := i.linksByBlock[block]
-	if !isPresent {
-		return nil, fmt.Errorf("%w: %w: its root leads to block %s, which it lacks", ErrInvalid, errIncompleteCAR, id)
-	}
-	i.linksByBlock[block] = nil
-	return targets, nil
+	return nil
 }

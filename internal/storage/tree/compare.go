@@ -40,7 +40,7 @@ func (m *prefixMatcher) matchBlock(ctx context.Context, child fileChild, block [
 	if err == nil {
 		err = child.checkSize(node.size)
 	}
-	m.overheadBytes += getOverheadBytes(block, node.data)
+	m.overheadBytes += getOverheadBytes(len(block), len(node.data))
 	if err != nil || depth > maxDepth || checkFileLimits(child.id, 0, m.overheadBytes) != nil {
 		return errDifferent
 	}
@@ -54,7 +54,7 @@ func (m *prefixMatcher) matchBlock(ctx context.Context, child fileChild, block [
 func (m *prefixMatcher) matchLink(ctx context.Context, child fileChild, depth int) error {
 	if key, err := ExtractKey(child.id); err == nil && child.id.Type() == cid.Raw {
 		err := m.matchBytes(key, child.size)
-		m.overheadBytes += getOverheadBytes(m.buffer.Bytes(), m.buffer.Bytes())
+		m.overheadBytes += getOverheadBytes(m.buffer.Len(), m.buffer.Len())
 		return err
 	}
 	block, err := m.source.fetchBlock(ctx, child.id)

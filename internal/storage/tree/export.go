@@ -239,15 +239,13 @@ func (x *exporter) checkExistingFile(name string, info fs.FileInfo, measureMatch
 			return nil
 		}
 	}
-	return errOtherContent
+	return outputfile.ErrOtherContent
 }
-
-var errOtherContent = fmt.Errorf("%w with other content, and is not replaced", fs.ErrExist)
 
 func (x *exporter) writeFile(ctx context.Context, entry Entry, name string) error {
 	measureMatch := func(local io.Reader) (int64, error) { return entry.measureMatchingPrefix(ctx, local) }
 	if info, err := x.output.Root.Lstat(name); err == nil && info.Size() != entry.Size {
-		return errOtherContent
+		return outputfile.ErrOtherContent
 	} else if err == nil {
 		return x.checkExistingFile(name, info, measureMatch)
 	}

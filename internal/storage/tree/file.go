@@ -33,15 +33,15 @@ func (e Entry) Open(ctx context.Context) (*File, error) {
 	return &File{io.NewSectionReader(cursor, 0, e.Size), cursor}, nil
 }
 
-// getBlockCost returns what block counts as, towards the limits of maxBufferedBytes.
-func getBlockCost(block []byte) int64 { return max(int64(len(block)), minBlockCost) }
+// getBlockCost returns what a block of blockBytes counts as, towards the limits of maxBufferedBytes.
+func getBlockCost(blockBytes int) int64 { return int64(max(blockBytes, minBlockCost)) }
 
-// getOverheadBytes returns the cost of a file's block, less a credit for its content data. The credit also covers the blocks above it.
-func getOverheadBytes(block, data []byte) int64 {
-	if len(data) == 0 {
-		return getBlockCost(block)
+// getOverheadBytes returns the cost of a file's block, less a credit for the dataBytes of content in it. The credit also covers the blocks above it.
+func getOverheadBytes(blockBytes, dataBytes int) int64 {
+	if dataBytes == 0 {
+		return getBlockCost(blockBytes)
 	}
-	return getBlockCost(block) - 2*(int64(len(data))+minBlockCost)
+	return getBlockCost(blockBytes) - 2*int64(dataBytes+minBlockCost)
 }
 
 // checkFileLimits bounds the memory and the work of reading a file, at the block id. pathBytes is the cost of the blocks with links
@@ -239,11 +239,11 @@ func (c *fileCursor) pushBlock(child fileChild, block []byte) error {
 		frame.pathBytes = c.frames[len(c.frames)-1].pathBytes
 	}
 	if len(node.children) > 0 {
-		frame.pathBytes += getBlockCost(block)
+		frame.pathBytes += getBlockCost(len(block))
 	} else {
 		c.maxLeafSize = max(c.maxLeafSize, node.size)
 	}
-	c.frames, c.data, c.overheadBytes = append(c.frames, frame), node.data, c.overheadBytes+getOverheadBytes(block, node.data)
+	c.frames, c.data, c.overheadBytes = append(c.frames, frame), node.data, c.overheadBytes+getOverheadBytes(len(block), len(node.data))
 	if err == nil {
 		err = child.checkSize(node.size)
 	}

@@ -17,6 +17,7 @@ import (
 	ipld "github.com/ipfs/go-ipld-format"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
 )
 
 // The parameters of "ipfs add --cid-version=1". Changing one changes CIDs, so boxo's defaults are not relied on.
@@ -42,7 +43,8 @@ type Importer struct {
 	SkipFile func(path string, entry fs.DirEntry) bool
 }
 
-// Import stores the file or directory at path and returns its CID. It follows a symbolic link only at path itself.
+// Import stores the file or directory at path and returns its CID. It follows a symbolic link only at path itself,
+// and fails with inputfile.ErrChanged for a file that changes while it is read.
 // It holds 8 chunks, about 600 small files, and the entries of the directories on the current path, in memory.
 func (i Importer) Import(ctx context.Context, path string) (cid.Cid, error) {
 	info, err := os.Stat(path)
@@ -120,7 +122,7 @@ func importFile(service *blockService, path string) (ipld.Node, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return importContent(service, file)
+	return importContent(service, inputfile.NewReader(file))
 }
 
 func importContent(service *blockService, content io.Reader) (ipld.Node, error) {

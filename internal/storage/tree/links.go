@@ -26,7 +26,7 @@ func ListChildren(id cid.Cid, data []byte) (children []cid.Cid, err error) {
 func appendChildren(children []cid.Cid, id cid.Cid, data []byte) ([]cid.Cid, error) {
 	links, err := decodeLinks(id, data)
 	for index := 0; index < len(links) && err == nil; index++ {
-		if inlineData, isInline := getInlineBlock(links[index].CID); isInline {
+		if inlineData, isInline := GetInlineBlock(links[index].CID); isInline {
 			children, err = appendChildren(children, links[index].CID, inlineData)
 		} else {
 			children = append(children, links[index].CID)

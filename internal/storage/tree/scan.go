@@ -11,6 +11,8 @@ import (
 
 	"github.com/ipfs/boxo/ipld/merkledag"
 	ipld "github.com/ipfs/go-ipld-format"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
 )
 
 // A scanner is up to scanAheadCount groups of scanGroupCount entries ahead of its caller, and reads them with scanWorkerCount goroutines.
@@ -132,9 +134,9 @@ func (e *scannedEntry) readSmallFile() {
 	if err != nil || !info.Mode().IsRegular() || info.Size() > SmallBlockBytes {
 		return
 	}
-	// A read that returns the file's size, with room for more, has reached the end.
+	// The extra byte makes the read reach the end, where a change is detected.
 	data := make([]byte, info.Size()+1)
-	if count, err := file.Read(data); int64(count) == info.Size() && (err == nil || err == io.EOF) { //nolint:errorlint // Read returns it unwrapped.
+	if count, err := io.ReadFull(inputfile.NewReader(file), data); err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // ReadFull returns them unwrapped.
 		e.DirEntry, e.node = fs.FileInfoToDirEntry(info), merkledag.NewRawNode(data[:count])
 	}
 }

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -12,6 +13,8 @@ import (
 
 // blockSizesFieldNumber is the number of Data.blocksizes in UnixFS.
 const blockSizesFieldNumber = 4
+
+var errSurplusBlockSizes = errors.New("it has more blocksizes than links")
 
 // checkBlockSizeCount fails if the dag-pb block declares more sizes than it has links. It allocates nothing,
 // whereas the decoder takes up to 40 bytes for each packed size of 1 byte.
@@ -38,7 +41,7 @@ func checkBlockSizeCount(block []byte) error {
 		linkCount++
 	}
 	if sizeCount > linkCount {
-		return fmt.Errorf("it has %d links, but %d blocksizes", linkCount, sizeCount)
+		return fmt.Errorf("%w: %d and %d", errSurplusBlockSizes, sizeCount, linkCount)
 	}
 	return nil
 }

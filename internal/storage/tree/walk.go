@@ -83,7 +83,7 @@ func (c *keyCollector) addKey(key record.Key) (isNew bool) {
 
 // collectEntry adds the blocks of id, and returns its links if it is a directory.
 func (c *keyCollector) collectEntry(ctx context.Context, id cid.Cid, depth int) ([]Link, error) {
-	if _, isInline := getInlineBlock(id); !isInline {
+	if _, isInline := GetInlineBlock(id); !isInline {
 		if key, err := ExtractKey(id); err != nil || !c.addKey(key) {
 			return nil, err
 		}
