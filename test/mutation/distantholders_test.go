@@ -7,7 +7,7 @@ func init() {
 		{"a restored history spares the distant sources", detectByTest("testing/sim", "TestRestoredGroupLearnsOfDistantHolders"), []edit{
 			{"rules/voting/verdict.go", "&& s.HasUnaskedDistant {", "&& s.HasUnaskedDistant && !s.hasCredibleHistory() {"},
 		}},
-		{"distant members end at any 7 active ones", withSpace, []edit{{"protocol/membership/memberview/view.go", "member.Incarnation == 0 && member.GetStateSequence() == 0", "true"}}},
+		{"distant members end at any 7 active ones", withSpace, []edit{{"rules/voting/searchradius.go", "member.Incarnation == 0 && member.GetStateSequence() == 0", "true"}}},
 		{"full node adopts no distant holder", detectByTest("testing/sim", "TestEmptiedGroupFindsDistantHolders/without space"), []edit{{"protocol/replication/reconcile.go", "result.answer.Parts[0].Count > 0", "false"}}},
 	})
 }

@@ -1,7 +1,7 @@
 package mutation
 
 func init() {
-	detector := detectByTest("testing/sim", "TestRestoredGroupLearnsOfDistantHolders")
+	detector := detectByTest("testing/sim", "TestCompleteGroupLearnsOfDistantHolders/listed")
 	registerMutations("surplusindex", []mutation{
 		{"blocked pruner is not listed", detector, []edit{
 			{"protocol/replica/distantholders.go", "!view.Responsibility.Contains(key)", "true"},

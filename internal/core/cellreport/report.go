@@ -57,7 +57,7 @@ type NearbyEvictions struct {
 	Evicted []Tenure
 	// Returned has the members that have returned and are not active yet. They change no group, so the asker may not know of them.
 	Returned []placement.Position
-	// IsOmitted reports that the lists are empty because they exceed the limit of the message.
+	// IsOmitted reports that the lists are empty because they exceed the limit of the message, or the source's table may lack members.
 	IsOmitted bool
 }
 

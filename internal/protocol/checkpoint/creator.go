@@ -84,14 +84,14 @@ func (c *creator) runPass() (isFinished bool) {
 	localState := c.Membership.GetLocalState()
 	var due cellreport.CoverageList
 	var unresolved record.RangeSet
-	if localState.HasDepartures() {
+	if localState.MayNeedCheckpoints() {
 		defer c.lockLog()()
 		due, unresolved = c.listDueCoverage(localState, localState.Retained)
 	}
 	if len(unresolved) > 0 {
 		c.replicator.CompareCompleteCells(unresolved)
 	}
-	isFinished = c.saveCheckpoints(due, selectCoverable)
+	isFinished = c.saveCheckpoints(due, c.selectWithActivations)
 	// A disk that refuses checkpoints must not keep the node from being synchronized.
 	if c.isRestoring.Load() && len(unresolved) == 0 && c.isCaughtUp(localState) && (isFinished || c.mayCreate(localState)) {
 		c.isRestoring.Store(false)
@@ -119,8 +119,8 @@ func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered cov
 	return isFinished && err == nil
 }
 
-// listDueCoverage returns the statement to save for each resolved cell in keys without a valid checkpoint of every nearby eviction that
-// it may cover. unresolved has the complete cells that lack one, and need another comparison first. The caller holds mutex.
+// listDueCoverage returns the statement to save for each resolved cell in keys without a valid checkpoint of every nearby eviction and
+// required activation that it may cover. unresolved has the complete cells that lack one, and need another comparison first. The caller holds mutex.
 func (c *creator) listDueCoverage(localState *membership.LocalState, keys record.RangeSet) (due cellreport.CoverageList, unresolved record.RangeSet) {
 	if epoch := localState.Ledger.GetDistrustEpoch(); epoch != c.distrustEpoch {
 		c.verified, c.distrustEpoch = nil, epoch
@@ -130,26 +130,37 @@ func (c *creator) listDueCoverage(localState *membership.LocalState, keys record
 	outdated := localState.Ledger.ListKeys(voting.StateComplete).Subtract(resolved)
 	for _, bounds := range splitAtRings(keys, localState.Ring.GetRingCount()) {
 		nearby := localState.ListEvictedTenures(bounds, 0)
-		if len(nearby) == 0 && localState.GetSnapshot().Floor == 0 {
-			continue
-		}
 		for _, part := range outdated.Intersect(record.RangeSet{bounds}) {
-			if !c.hasCheckpoint(part, slices.Concat(nearby, localState.ListMarkers())) {
+			if !c.hasCheckpoint(part, slices.Concat(nearby, localState.ListMarkers(), c.listRequiredActivations(localState, part))) {
 				unresolved = record.AppendRange(unresolved, part)
 			}
 		}
 		var evicted []voting.Tenure
 		for cell := range localState.Ring.SplitCells(resolved.Intersect(record.RangeSet{bounds})) {
-			if c.hasCheckpoint(cell.Range, selectCoverable(localState, cellreport.Coverage{Keys: cell.Range, Evicted: nearby})) {
+			required := slices.Concat(nearby, c.listRequiredActivations(localState, cell.Range))
+			if c.hasCheckpoint(cell.Range, selectCoverable(localState, cellreport.Coverage{Keys: cell.Range, Evicted: required})) {
 				continue
 			}
 			if evicted == nil {
 				evicted = localState.ListEvictedTenures(bounds, coverageMargin)
 			}
-			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: evicted})
+			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: slices.Concat(evicted, localState.ListActivations(cell.Range, coverageMargin))})
 		}
 	}
 	return due, unresolved
+}
+
+// listRequiredActivations returns none if the valid checkpoints of cell keep its search radius within the nearby members.
+// A distant member can depart at any time, so the checkpoint must not wait for that.
+func (c *creator) listRequiredActivations(localState *membership.LocalState, cell record.Range) []voting.Tenure {
+	if localState.IsSearchRadiusNearby(cell, func(voting.Tenure) bool { return false }) {
+		return nil
+	}
+	coverage := c.getValidCoverage(cell)
+	if localState.IsSearchRadiusNearby(cell, func(activation voting.Tenure) bool { return coverage.ListKeys(activation).Covers(cell) }) {
+		return nil
+	}
+	return localState.ListActivations(cell, 0)
 }
 
 // mayCreate is false on a stale side, whose comparisons miss the records of the other side.
@@ -165,11 +176,32 @@ func selectCoverable(localState *membership.LocalState, candidate cellreport.Cov
 	return localState.Ledger.SelectCoverable(candidate.Keys, slices.Concat(candidate.Evicted, localState.ListCoverableMarkers(candidate.Keys)))
 }
 
+// selectWithActivations is selectCoverable, and keeps the activations of the verified checkpoint that the new one replaces.
+func (c *creator) selectWithActivations(localState *membership.LocalState, candidate cellreport.Coverage) []voting.Tenure {
+	covered := selectCoverable(localState, candidate)
+	if len(covered) == 0 || !c.verified.Covers(candidate.Keys) || localState.Ledger.GetDistrustEpoch() != c.distrustEpoch {
+		return covered
+	}
+	replaced := c.Log.ListCoverage(candidate.Keys)
+	for _, tenure := range candidate.Evicted {
+		if tenure.IsActivation() && !slices.Contains(covered, tenure) && replaced.ListKeys(tenure).Covers(candidate.Keys) {
+			covered = append(covered, tenure)
+		}
+	}
+	return covered
+}
+
 // hasCheckpoint reports whether valid checkpoints cover each of evicted in all of cell.
 func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool {
 	if len(evicted) == 0 {
 		return true
 	}
+	coverage := c.getValidCoverage(cell)
+	return !slices.ContainsFunc(evicted, func(tenure voting.Tenure) bool { return !coverage.ListKeys(tenure).Covers(cell) })
+}
+
+// getValidCoverage is listValidCoverage, but reads the disk only if cell is not verified.
+func (c *creator) getValidCoverage(cell record.Range) cellreport.CoverageList {
 	coverage := c.Log.ListCoverage(cell)
 	if !c.verified.Covers(cell) || !c.Log.HasLists(cell) {
 		coverage = c.listValidCoverage(cell)
@@ -177,7 +209,7 @@ func (c *creator) hasCheckpoint(cell record.Range, evicted []voting.Tenure) bool
 			c.verified = c.verified.Add(cell)
 		}
 	}
-	return !slices.ContainsFunc(evicted, func(tenure voting.Tenure) bool { return !coverage.ListKeys(tenure).Covers(cell) })
+	return coverage
 }
 
 // createCheckpoint lists the keys of candidate, and keeps those of its evictions that the list covers.

@@ -1,4 +1,5 @@
-// Package checkpoint keeps a range checkpoint for each resolved cell that is near an eviction or needs a marker, and checks checkpoints against the store.
+// Package checkpoint keeps a range checkpoint for each resolved cell that is near an eviction, needs a marker or has a large
+// search radius, and checks checkpoints against the store.
 // Creating one needs no message. Package voting has the rules, and journal/decisions/range-checkpoints.md the reasons.
 //
 // Invariants:
@@ -74,7 +75,7 @@ func New(config Config) (*Service, error) {
 // must not be replaced. It never blocks.
 func (s *Service) IsRestoring() bool {
 	localState := s.Membership.GetLocalState()
-	return s.isRestoring.Load() && (localState.IsAwaitingTombstones || localState.HasDepartures())
+	return s.isRestoring.Load() && (localState.IsAwaitingTombstones || localState.MayNeedCheckpoints())
 }
 
 // lockLog loads the log at the first call, so that a start does not wait for it.
@@ -115,10 +116,10 @@ func (s *Service) listIntactKeys(bounds record.Range) []record.Key {
 
 // SaveCheckpoints saves those that are due in keys now. A failure is only logged.
 func (s *Service) SaveCheckpoints(keys record.RangeSet) {
-	if localState := s.Membership.GetLocalState(); localState.HasDepartures() {
+	if localState := s.Membership.GetLocalState(); localState.MayNeedCheckpoints() {
 		defer s.lockLog()()
 		due, _ := s.creator.listDueCoverage(localState, keys)
-		s.creator.saveCheckpoints(due, selectCoverable)
+		s.creator.saveCheckpoints(due, s.creator.selectWithActivations)
 	}
 }
 
@@ -126,9 +127,8 @@ func (s *Service) SaveCheckpoints(keys record.RangeSet) {
 // A cell that stays incomplete would otherwise lose its checkpoints as its members change.
 func (s *Service) InheritCoverage(cell record.Range, epoch voting.Epoch, isCovered func(voting.Tenure) bool) {
 	localState := s.Membership.GetLocalState()
-	covered := slices.DeleteFunc(slices.Concat(localState.ListEvictedTenures(cell, coverageMargin), localState.ListMarkers()), func(tenure voting.Tenure) bool {
-		return !isCovered(tenure)
-	})
+	covered := slices.Concat(localState.ListEvictedTenures(cell, coverageMargin), localState.ListMarkers(), localState.ListActivations(cell, coverageMargin))
+	covered = slices.DeleteFunc(covered, func(tenure voting.Tenure) bool { return !isCovered(tenure) })
 	defer s.lockLog()()
 	if s.creator.hasCheckpoint(cell, covered) {
 		return

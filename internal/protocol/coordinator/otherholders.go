@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
 	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/protocol/surplusindex"
 )
@@ -45,20 +46,22 @@ func (r *readAttempt) listFormerHolders(asked []*identity.Member) (holders []*id
 	return holders
 }
 
-// addDistantHolders keeps the present members that reply names.
+// addDistantHolders keeps the present members that reply names. One that the view lacks cannot be asked, and so rules out "not found".
 func (r *readAttempt) addDistantHolders(reply rpc.Reply) {
 	const positionSize = len(placement.Position{})
 	if len(reply.Body)%positionSize != 0 || len(reply.Body) > surplusindex.MaxNamedCount*positionSize {
 		return
 	}
 	for position := range slices.Chunk(reply.Body, positionSize) {
-		if member := r.view.GetMember(placement.Position(position)); member != nil && !slices.Contains(r.distantHolders, member) {
+		if member := r.view.GetMember(placement.Position(position)); member == nil {
+			r.isListed = true
+		} else if !slices.Contains(r.distantHolders, member) {
 			r.distantHolders = append(r.distantHolders, member)
 		}
 	}
 }
 
-// askDistantHolders is the last step of a read. Any member can have itself named, so only the record refutes an absent quorum here.
+// askDistantHolders is the last step of a read. "Not found" needs a miss from each of them, because the group may lack their keys.
 func (r *readAttempt) askDistantHolders() bool {
 	if len(r.distantHolders) == 0 {
 		return false
@@ -67,10 +70,16 @@ func (r *readAttempt) askDistantHolders() bool {
 	for _, member := range r.distantHolders {
 		r.send(member)
 	}
-	for wasListed := r.isListed; ; r.isListed = wasListed {
+	for missingCount := len(r.distantHolders); missingCount > 0; missingCount-- {
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(stragglerTimeout, r.deadline.Sub(r.service.Runtime.Now())))
-		if !ok || r.accept(reply) {
-			return ok
+		if !ok {
+			r.isListed = true
+			return false
+		} else if r.accept(reply) {
+			return true
 		}
+		// A member compares the groups only after it has failed to find the record.
+		r.isListed = r.isListed || !replica.IsMiss(reply.GetStatus()) && reply.GetStatus() != wire.StatusViewMismatch
 	}
+	return false
 }

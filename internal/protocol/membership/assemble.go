@@ -82,6 +82,10 @@ func assembleService(config Config) *Service {
 	*heartbeats = heartbeater{
 		nodeContext: node, directory: directory, publisher: publisher, ledgers: ledgers, views: views, merger: merger, own: own,
 		leases: leases, grants: grants, exchanger: exchanger, tombstones: tombstones, collector: collector, sealer: sealer,
+		retirer: retirements,
+		tableSync: &tableSynchronizer{
+			nodeContext: node, directory: directory, publisher: publisher, views: views, exchanger: exchanger, tombstones: tombstones, retirer: retirements,
+		},
 	}
 	*exchanger = tableExchanger{
 		nodeContext: node, state: state, directory: directory, publisher: publisher, gossip: gossip, views: views, merger: merger,
@@ -90,6 +94,7 @@ func assembleService(config Config) *Service {
 	}
 	*tombstones = tombstonePuller{
 		nodeContext: node, directory: directory, publisher: publisher, views: views, merger: merger, disputes: disputes,
+		pullMutex: sched.NewMutex(runtime),
 	}
 	*prober = memberProber{
 		nodeContext: node, state: state, directory: directory, publisher: publisher, leases: leases, grants: grants,

@@ -2,11 +2,12 @@ package membership
 
 import "github.com/fenwick-commons/fenwick/internal/core/identity"
 
-// StatementSource is the subset of statements.Service that heartbeats use. Its methods never block.
+// StatementSource is the subset of statements.Service that heartbeats use. Only FetchUrgently blocks.
 type StatementSource interface {
 	GetSet() *identity.StatementSet
 	NoteDigest(peer *identity.Member, digest identity.StatementID)
 	StartFetch(peer *identity.Member)
+	FetchUrgently(peer *identity.Member) error
 }
 
 // noStatements is the default StatementSource.
@@ -14,6 +15,7 @@ type noStatements struct{}
 
 func (noStatements) GetSet() *identity.StatementSet                    { return identity.NewStatementSet(nil) }
 func (noStatements) StartFetch(*identity.Member)                       {}
+func (noStatements) FetchUrgently(*identity.Member) error              { return nil }
 func (noStatements) NoteDigest(*identity.Member, identity.StatementID) {}
 
 // featureGate compares builds with the network's feature level.

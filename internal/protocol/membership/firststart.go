@@ -25,7 +25,11 @@ func (h *heartbeater) recoverTable(peer *identity.Member, reply *wire.HeartbeatR
 	if isSource && !isLeased || !h.exchanger.exchangeTables(peer) {
 		return false
 	}
-	if !isSource {
+	// A table has no trace of the retired members except its marker, which the node derives from the statements.
+	if reply.StatementDigest != h.features.GetSet().GetDigest() && h.features.FetchUrgently(peer) != nil {
+		return false
+	}
+	if h.retirer.applyIfSnapshotExists(); !isSource {
 		h.tableSources = append(h.tableSources, peer.Position())
 	}
 	if !lifecycle.IsTableRecovered(isLeased, len(h.tableSources), len(h.views.refreshView().ListPanel(h.position))) {

@@ -58,8 +58,10 @@ type heartbeater struct {
 	grants     *leaseGrantor
 	exchanger  *tableExchanger
 	tombstones *tombstonePuller
+	tableSync  *tableSynchronizer
 	collector  *evictionCollector
 	sealer     *Sealer
+	retirer    *retirer
 
 	contacts    contactHistory
 	lateReplies lateReplySet
@@ -166,6 +168,9 @@ func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (sil
 	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !localState.HasSupport(sentAt) || isSupportEnding || localState.IsAwaitingTestimony {
 		return nil, false
 	}
+	if h.tableSync.isDue() {
+		return nil, false
+	}
 	h.partialIndex++
 	members := make([]*identity.Member, quorum.OverOneThird(len(panel)))
 	for offset := range members {
@@ -224,6 +229,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	// A member is missing from a partial round only once it is much slower than the others.
 	missingTimeout := sched.Forever
 	var tombstoneSources []*identity.Member
+	var digests []panelDigests
 	for isTableCompared := h.publisher.hasLease() && round.SentAt < h.nextExchangeAt; h.publisher.GetLocalState().Self.Incarnation == self.Incarnation; {
 		receive := fanout.Receive
 		if !h.publisher.hasLease() || h.publisher.GetLocalState().IsAwaitingTestimony {
@@ -267,10 +273,13 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		if slices.Contains(panel, message.Peer) {
 			h.leases.addPanelReply(round, message.Peer.Position(), reply, false)
 			h.tombstones.startFirstTombstonePull(tombstoneSources)
+			digests = append(digests, panelDigests{message.Peer, reply.TableDigest, reply.TombstoneDigest, reply.StatementDigest})
 		}
 	}
 	h.tombstones.startTombstonePull(tombstoneSources)
-	h.leases.finishLeaseRound(round)
+	if h.leases.finishLeaseRound(round); !isPartial {
+		h.tableSync.startIfDue(digests, len(panel))
+	}
 	isQueued = fanout.CountPending() > len(targets)/2 && missingTimeout > timeout
 	if fanout.CountPending() > 0 && h.leases.mayExtendLease(round) {
 		h.runtime.Go(func() { h.addLateReplies(round, panel, fanout) })

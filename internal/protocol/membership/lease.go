@@ -134,6 +134,7 @@ func (l *leaseHolder) addPanelReply(round *lease.Round, position placement.Posit
 	l.logger.Info("acquired a lease")
 	l.publisher.updateLocalState(func(localState *LocalState) {
 		localState.Ledger.RestartCatchUp()
+		localState.IsTableCurrent = false
 		localState.hasLapsed, localState.LeasedAt, localState.LeaseExpiry = localState.LeasedAt != 0, now, expiry
 	})
 }

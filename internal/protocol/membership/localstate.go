@@ -35,6 +35,8 @@ type LocalState struct {
 	// IsAwaitingTombstones is true from a start without an established table until the end of the first pull of tombstones, if any is needed.
 	// A join waits for that, so that the checkpoints of its copies cover those evictions.
 	IsAwaitingTombstones bool
+	// IsTableCurrent reports that the view has the members, tombstones and statements that the panel had at the start of the latest lease.
+	IsTableCurrent bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
 }
@@ -68,6 +70,14 @@ func (s *LocalState) MayGiveReceipt(now sched.Instant, keys record.Range) bool {
 // unless Revocations withholds that for the key.
 func (s *LocalState) MayVoteAbsent(now sched.Instant, keys record.Range) bool {
 	return s.HasSupport(now) && s.Ledger.GetState(keys) == voting.StateComplete
+}
+
+// ReportNearbyEvictions is ListNearbyEvictions, unless the view may lack some.
+func (s *LocalState) ReportNearbyEvictions(keys record.Range) voting.NearbyEvictions {
+	if !s.IsTableCurrent {
+		return voting.NearbyEvictions{IsOmitted: true}
+	}
+	return s.ListNearbyEvictions(keys)
 }
 
 // localStatePublisher owns the current LocalState, and wakes the tasks that depend on it.

@@ -307,3 +307,8 @@ func TestMemberThatAnsweredARecoveryStaysAnsweredOnceRetired(t *testing.T) {
 		t.Errorf("the unanswered members are %v, expected none", unanswered)
 	}
 }
+
+func (s *testStatements) FetchUrgently(peer *identity.Member) error {
+	s.StartFetch(peer)
+	return nil
+}

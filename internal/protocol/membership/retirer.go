@@ -29,7 +29,7 @@ type retirer struct {
 
 	signal sched.Signal
 	start  sync.Once
-	// appliedSet and appliedGeneration are the inputs of the table's RetirementState. Only the task uses them.
+	// appliedSet and appliedGeneration are the inputs of the table's RetirementState. The mutex of state protects them.
 	appliedSet        *identity.StatementSet
 	appliedGeneration identity.Generation
 }
@@ -39,6 +39,13 @@ func (r *retirer) requestPass() {
 	if len(r.features.GetSet().List(identity.KindSnapshot)) > 0 {
 		r.start.Do(func() { r.runtime.Go(r.run) })
 		r.signal.Notify()
+	}
+}
+
+// applyIfSnapshotExists returns once the view has the marker of the node's statements.
+func (r *retirer) applyIfSnapshotExists() {
+	if len(r.features.GetSet().List(identity.KindSnapshot)) > 0 {
+		r.applyStatements()
 	}
 }
 

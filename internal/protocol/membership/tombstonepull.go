@@ -27,6 +27,8 @@ type tombstonePuller struct {
 	disputes  *disputeResolver
 
 	isPullingTombstones atomic.Bool
+	// pullMutex keeps pulls from several peers from fetching the same tombstones.
+	pullMutex sched.Mutex
 }
 
 // startTombstonePull pulls from a random one of peers, whose digests differ from the node's, unless a pull is running or recent. It never blocks.
@@ -34,15 +36,22 @@ func (p *tombstonePuller) startTombstonePull(peers []*identity.Member) {
 	if len(peers) == 0 || !p.publisher.hasLease() || !p.isPullingTombstones.CompareAndSwap(false, true) {
 		return
 	}
-	pull := tombstonePull{tombstonePuller: p, peer: peers[sched.DrawInt(p.runtime, len(peers))], deadline: p.runtime.Now().Add(p.network.LeaseDuration())}
+	peer := peers[sched.DrawInt(p.runtime, len(peers))]
 	p.runtime.Go(func() {
-		if pull.comparePrefix(0, 0) {
-			pull.fetchMissing()
-		}
+		p.pullFrom(peer)
 		p.endTombstoneWait()
 		sched.Sleep(p.runtime, p.publisher.getExchangeInterval())
 		p.isPullingTombstones.Store(false)
 	})
+}
+
+// pullFrom fetches the tombstones of peer that the node lacks. isComplete reports that peer has answered every request in time.
+func (p *tombstonePuller) pullFrom(peer *identity.Member) (storedCount int, isComplete bool) {
+	p.pullMutex.Lock()
+	defer p.pullMutex.Unlock()
+	pull := tombstonePull{tombstonePuller: p, peer: peer, deadline: p.runtime.Now().Add(p.network.LeaseDuration())}
+	isComplete = pull.comparePrefix(0, 0) && pull.fetchMissing()
+	return pull.storedCount, isComplete
 }
 
 // startFirstTombstonePull is startTombstonePull for a node that awaits tombstones and has just got its lease. Its round may last much longer.
@@ -72,7 +81,8 @@ type tombstonePull struct {
 	// deadline keeps a dishonest peer from prolonging the pull.
 	deadline sched.Instant
 	// missing has the versions for the next page.
-	missing []wire.Version
+	missing     []wire.Version
+	storedCount int
 }
 
 // comparePrefix finds the missing versions that begin with depth digits of prefix, and fetches each full page of them.
@@ -109,6 +119,9 @@ func (p *tombstonePull) fetchMissing() bool {
 		return false
 	}
 	p.storeTombstones(members)
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	p.storedCount += len(page) - len(slices.DeleteFunc(slices.Clone(page), p.directory.table.HasTombstone))
 	return true
 }
 

@@ -54,8 +54,8 @@ func (s *Server) listSurplus(holder *identity.Member, keys record.Range) {
 
 // nameDistantHolders returns the reply with status to a read of key, which the store lacks. Its body has the positions of the distant members to ask.
 func (s *Server) nameDistantHolders(key record.Key, status wire.Status) transport.Message {
-	positions, isListed := s.surplusIndex.FindHolders(key, func(position placement.Position) bool {
-		return s.Membership.FindPresence(voting.Tenure{Position: position}, record.Span(key)) == voting.PresenceGone
+	positions, isListed := s.surplusIndex.FindHolders(key, s.Runtime.Now(), func(position placement.Position) voting.Presence {
+		return s.Membership.FindPresence(voting.Tenure{Position: position}, record.Span(key))
 	})
 	if isListed {
 		status = wire.StatusListed

@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
@@ -23,8 +24,9 @@ type Checkpointer interface {
 
 // needsCheckpoints reports whether a checkpoint can change the outcome of verdict, or a copy needs one before its take-over.
 func (c *comparison) needsCheckpoints(verdict voting.Verdict) bool {
-	mayInherit := c.isCopy && verdict.Outcome == voting.OutcomeIncomplete && c.localState.HasDepartures()
-	return mayInherit || verdict.Outcome != voting.OutcomeComplete && len(verdict.Evicted) > 0 && len(c.answers) >= quorum.Intersecting
+	mayInherit := c.isCopy && verdict.Outcome == voting.OutcomeIncomplete && c.localState.MayNeedCheckpoints()
+	hasUnaskedHolder := len(verdict.Evicted) > 0 || verdict.NeedsDistantSources
+	return mayInherit || verdict.Outcome != voting.OutcomeComplete && hasUnaskedHolder && len(c.answers) >= quorum.Intersecting
 }
 
 // consultCheckpoints returns the verdict with the node's own checkpoints, and with those of the group if it still needs them.
@@ -34,12 +36,14 @@ func (c *comparison) consultCheckpoints() voting.Verdict {
 		return voting.Verdict{Outcome: voting.OutcomeFailed}
 	}
 	c.checkpoints = voting.Checkpoints{Own: c.service.Checkpoints.VerifyCoverage(c.cell.Range), ResolveTenure: c.service.Membership.ResolveTenure}
+	c.findDistant(voting.FallbackSearchRadius)
 	// An incomplete comparison is enough for receipts, so only its repetition waits for the disks of other members.
 	verdict := c.evaluate()
 	if !c.needsCheckpoints(verdict) || !c.isCopy && !c.localState.Ledger.GetState(c.cell.Range).IsCompared() {
 		return verdict
 	}
 	c.askForCheckpoints(verdict.Evicted)
+	c.findDistant(memberview.UnlimitedRadius)
 	if verdict = c.evaluate(); verdict.Outcome != voting.OutcomeComplete && len(c.claims) > 0 && c.fetcher.hasEveryRecord() {
 		c.service.Checkpoints.InheritCoverage(c.cell.Range, c.localState.Ledger.GetEpoch(), c.buildSurvey().IsCovered)
 	}
@@ -56,7 +60,7 @@ func (c *comparison) askForCheckpoints(evicted []voting.Tenure) {
 			named := result.answer.Report.FormerHolders.FindHolder(tenure.Position)
 			return named == nil || named.Keys != c.cell.Range
 		}
-		if c.cell.Group.Contains(result.member.Position()) && !c.hasLostRecord(result.member) && (c.isCopy || slices.ContainsFunc(evicted, mayCover)) {
+		if c.cell.Group.Contains(result.member.Position()) && !c.hasLostRecord(result.member) && (c.isCopy || len(evicted) == 0 || slices.ContainsFunc(evicted, mayCover)) {
 			fanout.Send(result.member, request)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
 	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -41,8 +42,8 @@ type comparison struct {
 	asked []*identity.Member
 	// hasAskedNearby reports that asked includes every member near the cell.
 	hasAskedNearby bool
-	// distant is set with hasAskedNearby, to the further members that can have been in the group. hasAskedDistant reports that asked includes them.
-	distant         []*identity.Member
+	// distant is set with hasAskedNearby and with the checkpoints. hasAskedDistant reports that asked includes its present members.
+	distant         memberview.DistantMembers
 	hasAskedDistant bool
 	// adoptable has the former holders that the possible holders have named. Other nearby members also name those that the group has resolved.
 	adoptable voting.HolderList
@@ -143,14 +144,14 @@ func (c *comparison) run() voting.Outcome {
 			break
 		} else if len(members) == 0 {
 			members, c.hasAskedNearby = slices.Concat(c.localState.ListNearby(c.cell.Range.First, nil), c.localState.ListNearby(c.cell.Range.Last, nil)), true
-			c.distant = c.listDistant(members)
+			c.findDistant(voting.FallbackSearchRadius)
 		}
 		verdict = c.askMembers(members, nil)
 	}
 	if c.needsCheckpoints(verdict) && c.isGroupCurrent() {
 		verdict = c.consultCheckpoints()
 	}
-	if verdict.NeedsDistantSources && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
+	if verdict.NeedsDistantSources && !c.distant.IsTruncated && !c.isCopy && c.isGroupCurrent() && c.fetcher.isRetained() {
 		verdict = c.askDistantMembers()
 	}
 	return c.applyVerdict(verdict)
@@ -161,8 +162,14 @@ func (c *comparison) isNearbyCovered() bool {
 	return c.hasAskedNearby && len(c.answers) == len(c.asked)
 }
 
-// askForOmittedEvictions replaces each answer whose nearby evictions did not fit into a shared request.
+// askForOmittedEvictions replaces each answer whose nearby evictions did not fit into a shared request, or preceded a current table.
 func (c *comparison) askForOmittedEvictions() {
+	if latest := c.service.Membership.GetLocalState(); c.ownReport.Nearby.IsOmitted && latest.View == c.localState.View {
+		c.ownReport.Nearby = latest.ReportNearbyEvictions(c.cell.Range)
+	}
+	if c.ownReport.Nearby.IsOmitted {
+		return
+	}
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1, NeedsEveryEviction: true}
 	results := sched.NewQueue[summary.Result](c.service.Runtime)
 	for index, earlier := range c.answers {
@@ -179,17 +186,25 @@ func (c *comparison) askForOmittedEvictions() {
 	}
 }
 
-// listDistant returns the unasked members other than nearby that can have been in the group of the cell.
-func (c *comparison) listDistant(nearby []*identity.Member) []*identity.Member {
-	candidates := slices.Concat(c.localState.ListDistant(c.cell.Range.First), c.localState.ListDistant(c.cell.Range.Last))
-	return c.listUnasked(slices.DeleteFunc(candidates, func(member *identity.Member) bool { return slices.Contains(nearby, member) }))
+// findDistant updates distant with the checkpoints so far, once the comparison has reached the nearby members.
+func (c *comparison) findDistant(maxRadius int) {
+	if c.hasAskedNearby {
+		c.distant = c.localState.ListDistant(c.cell.Range, c.buildSurvey().IsCovered, maxRadius)
+	}
+}
+
+// hasUnaskedDistant reports whether a present member that has not been asked may be within the search radius.
+func (c *comparison) hasUnaskedDistant() bool {
+	return c.distant.IsTruncated || !c.hasAskedDistant && slices.ContainsFunc(c.distant.Present, func(member *identity.Member) bool {
+		return member.Position() != c.localState.Self.Position() && !slices.Contains(c.asked, member)
+	})
 }
 
 // askDistantMembers makes those with records in the cell adoptable, so that reads find what does not fit into this node.
 func (c *comparison) askDistantMembers() voting.Verdict {
 	nearbyCount := len(c.answers)
 	c.hasAskedDistant = true
-	verdict := c.askMembers(c.distant, nil)
+	verdict := c.askMembers(c.distant.Present, nil)
 	for _, result := range c.answers[nearbyCount:] {
 		if result.answer.Parts[0].Count > 0 {
 			tenure := voting.Tenure{Position: result.member.Position(), Incarnation: result.member.Incarnation}
@@ -370,7 +385,7 @@ func (c *comparison) buildSurvey() *voting.Survey {
 		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.isNearbyCovered() && !hasUnreadableCopy,
 
-		HasUnaskedDistant: len(c.distant) > 0 && !c.hasAskedDistant,
+		HasUnaskedDistant: c.hasUnaskedDistant(), DistantEvicted: c.distant.Evicted, Marker: c.localState.Retirement.Mark.Marker,
 	}
 }
 

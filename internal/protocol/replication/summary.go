@@ -66,7 +66,7 @@ func (s *SummaryServer) answerQuery(sender *identity.Member, query *wire.Summary
 	}
 	localState, report := s.buildReport(query.Range)
 	if voting.LimitFormerHolders(&report, s.newPresenceFinder(query.Range)) {
-		report.Nearby = localState.ListNearbyEvictions(query.Range)
+		report.Nearby = localState.ReportNearbyEvictions(query.Range)
 	}
 	report.Nearby = report.Nearby.Limit(query.GetEvictionLimit())
 	_, isSameGroup := localState.MatchGroup(query.Range, query.Group)
@@ -123,7 +123,7 @@ func (s *Config) buildReport(keys record.Range) (*membership.LocalState, voting.
 	report := localState.Ledger.BuildReport(keys, localState.HasLease(s.Runtime.Now()))
 	report.HasUnreadableData = s.Store.HasUnreadableData()
 	if report.Disk != voting.DiskComplete {
-		report.Nearby = localState.ListNearbyEvictions(keys)
+		report.Nearby = localState.ReportNearbyEvictions(keys)
 	}
 	return localState, report
 }

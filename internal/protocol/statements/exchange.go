@@ -80,18 +80,24 @@ func (s *Service) syncFrom(peer *identity.Member, digest identity.StatementID) e
 
 // Fetch adds the statements of peer, announces any news, and saves the set.
 func (s *Service) Fetch(peer *identity.Member) error {
-	isChanged, err := s.fetchPages(peer)
+	isChanged, err := s.fetchPages(peer, transport.ClassRepair)
 	if isChanged {
 		s.announceSet()
 	}
 	return errors.Join(err, s.file.save(s.GetSet))
 }
 
-func (s *Service) fetchPages(peer *identity.Member) (isChanged bool, _ error) {
+// FetchUrgently adds the statements of peer with the priority of its member table. NoteDigest saves them later.
+func (s *Service) FetchUrgently(peer *identity.Member) error {
+	_, err := s.fetchPages(peer, transport.ClassControl)
+	return err
+}
+
+func (s *Service) fetchPages(peer *identity.Member, class transport.Class) (isChanged bool, _ error) {
 	request := wire.FetchStatements{Known: appendIDs(nil, s.GetSet().ListAll())}
 	for range maxPageCount {
 		message := wire.Encode(wire.MethodFetchStatements, &request)
-		page, status := rpc.Decode[wire.FetchStatementsReply](s.config.Client.Call(peer, transport.ClassRepair, message, requestTimeout))
+		page, status := rpc.Decode[wire.FetchStatementsReply](s.config.Client.Call(peer, class, message, requestTimeout))
 		if page == nil {
 			return isChanged, fmt.Errorf("fetch the statements of %s: %s", peer.Position(), status)
 		}

@@ -3,7 +3,8 @@
 // Reads and comparisons ask only the nearby members and the former holders that the group names, and a group can lose those names with
 // its disks. A holder that cannot prune goes on querying the group, so each member lists that holder's keys once per start.
 //
-// A holder may lie. It can so make the keys that it lists "unavailable", but no others.
+// The limits of the index decide no read. Where a holder's list is unfinished or too long, a reader needs a miss from the holder itself.
+// So a dishonest holder can make missing keys "unavailable" in the ranges that it claims, for as long as it is a member.
 package surplusindex
 
 import (
@@ -15,13 +16,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 const (
 	// MaxNamedCount bounds the result of FindHolders.
 	MaxNamedCount  = 16
 	maxHolderCount = 1024
-	// MaxKeysPerHolder exceeds a member's records on one ring of the target network. maxKeyCount takes 32 MiB.
+	// MaxKeysPerHolder and maxKeyCount bound the memory, to 32 MiB.
 	MaxKeysPerHolder = 1 << 18
 	maxKeyCount      = 1 << 22
 )
@@ -49,8 +51,11 @@ type Index struct {
 	// Retention is the time without a query after which a holder gives way to others in a full index.
 	Retention time.Duration
 
-	mutex   sync.Mutex // protects holders
+	mutex   sync.Mutex // protects the fields below
 	holders []*holder
+	// overflow has the ranges claimed by holders for which the index had no room, the latest of them at overflowedAt.
+	overflow     record.RangeSet
+	overflowedAt sched.Instant
 }
 
 func (x *Index) findHolder(position placement.Position) *holder {
@@ -80,6 +85,7 @@ func (x *Index) ClaimListing(position placement.Position, keys record.Range, now
 			x.holders = slices.DeleteFunc(x.holders, func(other *holder) bool { return now.Sub(other.queriedAt) > x.Retention })
 		}
 		if len(x.holders) == maxHolderCount {
+			x.overflow, x.overflowedAt = x.overflow.Add(keys), now
 			return false
 		}
 		known = &holder{position: position}
@@ -121,9 +127,9 @@ func (x *Index) FinishListing(position placement.Position, keys record.Range, mi
 	}
 }
 
-// FindHolders returns up to MaxNamedCount members that may have the record with key, except those for which isGone is true.
-// isListed reports that one has listed key, so that the node must not vote it absent.
-func (x *Index) FindHolders(key record.Key, isGone func(placement.Position) bool) (positions []placement.Position, isListed bool) {
+// FindHolders returns up to MaxNamedCount present members that may have the record with key. isListed reports that the node must not
+// vote it absent at now: a member that is not gone has listed key, or the result omits a present one.
+func (x *Index) FindHolders(key record.Key, now sched.Instant, findPresence func(placement.Position) voting.Presence) (positions []placement.Position, isListed bool) {
 	var listing, possible []placement.Position
 	digest := computeDigest(key)
 	x.mutex.Lock()
@@ -134,8 +140,13 @@ func (x *Index) FindHolders(key record.Key, isGone func(placement.Position) bool
 			possible = append(possible, known.position)
 		}
 	}
+	isListed = x.overflow.Contains(key) && now.Sub(x.overflowedAt) <= x.Retention
 	x.mutex.Unlock()
-	listing = slices.DeleteFunc(listing, isGone)
-	positions = slices.Concat(listing, slices.DeleteFunc(possible, isGone))
-	return positions[:min(len(positions), MaxNamedCount)], len(listing) > 0
+	for index, position := range slices.Concat(listing, possible) {
+		presence := findPresence(position)
+		if isListed = isListed || index < len(listing) && presence != voting.PresenceGone; presence == voting.PresenceMember {
+			positions = append(positions, position)
+		}
+	}
+	return positions[:min(len(positions), MaxNamedCount)], isListed || len(positions) > MaxNamedCount
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
 func expectHolders(t *testing.T, index *Index, key record.Key, expectedCount int, isListedExpected bool) {
 	t.Helper()
-	positions, isListed := index.FindHolders(key, func(placement.Position) bool { return false })
+	positions, isListed := index.FindHolders(key, 0, func(placement.Position) voting.Presence { return voting.PresenceMember })
 	if len(positions) != expectedCount || isListed != isListedExpected {
 		t.Errorf("FindHolders(%.8s) = %v, %v; expected %d holders and %v", key, positions, isListed, expectedCount, isListedExpected)
 	}
@@ -32,7 +33,7 @@ func TestHolderIsListedOnce(t *testing.T) {
 	}
 	expectHolders(t, index, key, 1, true)
 	expectHolders(t, index, record.Key{2}, 0, false)
-	if positions, isListed := index.FindHolders(key, func(placement.Position) bool { return true }); len(positions) > 0 || isListed {
+	if positions, isListed := index.FindHolders(key, 0, func(placement.Position) voting.Presence { return voting.PresenceGone }); len(positions) > 0 || isListed {
 		t.Errorf("FindHolders() = %v, %v for a holder that is gone, expected none", positions, isListed)
 	}
 }
@@ -53,11 +54,24 @@ func TestFullIndexDropsOnlySilentHolders(t *testing.T) {
 	for number := range maxHolderCount {
 		index.ClaimListing(placement.Position{byte(number), byte(number >> 8)}, record.FullRange, 0)
 	}
-	expectHolders(t, index, record.Key{}, MaxNamedCount, false)
+	expectHolders(t, index, record.Key{}, MaxNamedCount, true)
 	for _, elapsed := range []time.Duration{time.Minute, time.Minute + 1} {
 		actual := index.ClaimListing(placement.Position{2: 1}, record.FullRange, sched.Instant(0).Add(elapsed))
 		if expected := elapsed > index.Retention; actual != expected {
 			t.Errorf("ClaimListing() = %v after %v, expected %v", actual, elapsed, expected)
 		}
+	}
+}
+
+func TestHolderWithoutRoomWithholdsVotes(t *testing.T) {
+	index, claimed := &Index{Retention: time.Minute}, record.Span(record.Key{1})
+	for number := range maxHolderCount {
+		index.ClaimListing(placement.Position{byte(number), byte(number >> 8)}, record.Span(record.Key{2}), 0)
+	}
+	index.ClaimListing(placement.Position{2: 1}, claimed, 0)
+	expectHolders(t, index, claimed.First, 0, true)
+	expectHolders(t, index, record.Key{3}, 0, false)
+	if _, isListed := index.FindHolders(claimed.First, sched.Instant(0).Add(index.Retention+1), nil); isListed {
+		t.Error("FindHolders() withholds the vote after Retention without a claim")
 	}
 }

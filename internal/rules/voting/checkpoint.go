@@ -38,11 +38,15 @@ func (l *Ledger) IsResolved(keys record.Range) bool {
 }
 
 // SelectCoverable returns those of evicted, which are in the node's view, that a checkpoint of its present keys in cell may cover.
+// An activation needs the records of every former holder, because any of those may be behind that member.
 func (l *Ledger) SelectCoverable(cell record.Range, evicted []Tenure) []Tenure {
 	if !l.IsResolved(cell) || l.overflow.keys.Overlaps(cell) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(evicted), func(tenure Tenure) bool { return l.isFormerHolder(tenure.Position, cell) })
+	hasFormerHolder := slices.ContainsFunc(l.formerHolders, func(holder FormerHolder) bool { return holder.Keys.Overlaps(cell) })
+	return slices.DeleteFunc(slices.Clone(evicted), func(tenure Tenure) bool {
+		return l.isFormerHolder(tenure.Position, cell) || tenure.IsActivation() && hasFormerHolder
+	})
 }
 
 // MayInherit reports whether a checkpoint of the node's present keys in cell may cover what Survey.IsCovered in a comparison from epoch,

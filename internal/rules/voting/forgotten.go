@@ -20,6 +20,27 @@ func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 	return evicted
 }
 
+// maxNamedDistantCount bounds the distant evictions in a verdict, which an alarm prints. Any one of them prevents rule 3.
+const maxNamedDistantCount = 64
+
+// appendDistantEvictions is appendForgottenEvictions for Survey.DistantEvicted. If those are too many to name, the marker stands for them,
+// because the accepted loss that its alarm asks for applies to them too.
+func (s *Survey) appendDistantEvictions(evicted []Tenure) []Tenure {
+	namedCount := len(evicted)
+	for _, tenure := range s.DistantEvicted {
+		switch {
+		case slices.Contains(evicted, tenure) || !s.isForgotten(tenure):
+		case len(evicted) < namedCount+maxNamedDistantCount:
+			evicted = append(evicted, tenure)
+		case s.Marker.IsMarker():
+			return append(evicted[:namedCount], s.Marker)
+		default:
+			return evicted
+		}
+	}
+	return evicted
+}
+
 func (s *Survey) isForgotten(evicted Tenure) bool {
 	return s.findSource(evicted.Position) == nil && s.FindPresence(evicted) != PresenceGone && !s.IsCovered(evicted)
 }
@@ -36,7 +57,7 @@ func (s *Survey) appendSilentReturners(silent []placement.Position) []placement.
 	return silent
 }
 
-// hasOmittedEvictions reports whether a source knows of evictions near the cell that its report does not list.
+// hasOmittedEvictions reports whether a source may know, or be about to learn, of evictions near the cell that its report does not list.
 func (s *Survey) hasOmittedEvictions() bool {
 	return slices.ContainsFunc(s.Sources, func(source Source) bool { return source.Report.Nearby.IsOmitted })
 }

@@ -48,7 +48,11 @@ type Survey struct {
 	IsNearbyCovered bool
 	// HasUnaskedDistant reports that a present member beyond those can have been in the group.
 	HasUnaskedDistant bool
-	Checkpoints       Checkpoints
+	// DistantEvicted has the evicted members within the search radius in the asker's table.
+	DistantEvicted []Tenure
+	// Marker is that of the asker's table, or zero.
+	Marker      Tenure
+	Checkpoints Checkpoints
 }
 
 func (s *Survey) findSource(position placement.Position) *Source {
@@ -144,7 +148,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	}
 	// Where the other rules fail, the group may have lost every ledger that named a former holder.
 	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
-		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendForgottenEvictions(verdict.Evicted)
+		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendDistantEvictions(s.appendForgottenEvictions(verdict.Evicted))
 		verdict.Unreadable = s.listUnreadableSources()
 		counts.isEveryDiskListed = !s.hasOmittedEvictions() && len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0
 		// A displaced member keeps its surplus while the group is full, however far from the cell further joins put it.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // wipeFullNewcomers has waves of full newcomers displace holders to behind the 14 nearest members, and wipes the last wave.
@@ -107,66 +105,67 @@ func (f *guardFixture) isGroupComplete(key record.Key) bool {
 	})
 }
 
-// runUntilForgotten runs script with one seed after another, until it reports that the group has forgotten its holders.
-// With the other seeds, the order of gossip shows it the holders' exits.
-func runUntilForgotten(t *testing.T, script func(f *guardFixture) (isForgotten bool)) {
-	const seedCount = 16
-	for seed := range uint64(seedCount) {
-		isForgotten := false
-		result := runScript(1+seed, Options{}, func(s *simulation) { isForgotten = script(newGuardFixture(s, groupSize)) })
-		if result.Violation != nil {
-			t.Fatal(result.Violation)
-		} else if isForgotten {
-			t.Logf("the group has forgotten its holders with seed %d", 1+seed)
-			return
-		}
-	}
-	t.Fatalf("the group has forgotten its holders with none of %d seeds", seedCount)
-}
-
-// The group waits for the holders while they are members. Their disks stop counting with their evictions, and count again at their return.
+// The group waits for the holders while they are members, and after their evictions.
 func TestRestoredGroupLearnsOfDistantHolders(t *testing.T) {
 	t.Parallel()
-	runUntilForgotten(t, func(f *guardFixture) bool {
-		holders, lacking := f.restoreGroupWithoutHolders(0)
-		f.requireRead("with isolated holders", f.members[1], lacking.Key, api.ErrUnavailable)
-		delete(f.recordsByKey, lacking.Key) // checkAbsentVote counts evicted holders at any distance.
-		f.waitForEvictions(f.members[1], holders)
-		if !f.waitUntil(f.networkFile.DepartureTimeout(), time.Second, func() bool { return f.isGroupComplete(lacking.Key) }) {
-			return false
-		}
-		f.removeFilters()
-		f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
-		f.startAndWaitForVotes(holders)
-		f.recordsByKey[lacking.Key] = lacking
-		unwritten := lacking.Key
-		unwritten[len(unwritten)-1]++
-		f.requireRead("with running holders", f.members[1], lacking.Key, nil)
-		f.requireRead("with running holders", f.members[1], unwritten, api.ErrNotFound)
-		for _, m := range holders {
-			f.stopNode(m, false)
-		}
-		f.requireRead("with stopped holders", f.members[0], lacking.Key, api.ErrUnavailable)
-		return true
-	})
+	for name, extraCount := range map[string]int{"within 64 members": 0, "behind 64 members": 46} {
+		runGuardTest(t, name, groupSize, func(f *guardFixture) {
+			holders, lacking := f.restoreGroupWithoutHolders(extraCount)
+			f.requireRead("with isolated holders", f.members[1], lacking.Key, api.ErrUnavailable)
+			f.waitForEvictions(f.members[1], holders)
+			f.sleep(f.networkFile.DepartureTimeout())
+			f.requireRead("with evicted holders", f.members[1], lacking.Key, api.ErrUnavailable)
+			f.expectLossAlarm("with evicted holders", f.networkFile.DepartureTimeout(), true)
+			f.removeFilters()
+			f.dropAllRequests(wire.MethodPush) // A hand-off would supply the record without a comparison.
+			f.startAndWaitForVotes(holders)
+			f.requireRead("with running holders", f.members[1], lacking.Key, nil)
+		})
+	}
 }
 
-// See journal/bugs/emptied-group-forgets-distant-holders.md.
-func TestKnownBugRestoredGroupForgetsHoldersBehindTheDistantMembers(t *testing.T) {
+// hideRecordFromCompleteGroup has a group complete its cell while the distant holders of lacking run on empty disks, and then gives
+// those their disks back. The group does not receive the record. With shouldDropLists, it cannot list the holders' keys either.
+func (f *guardFixture) hideRecordFromCompleteGroup(shouldDropLists bool) (holders []*member, lacking *trackedRecord) {
+	holders, lacking = f.restoreGroupWithoutHolders(0)
+	delete(f.recordsByKey, lacking.Key) // checkAbsentVote assumes that a copy is left.
+	var snapshots []*memfs.FS
+	for _, m := range holders {
+		snapshots = append(snapshots, m.disk.fs.CloneDurable())
+		f.wipeDisk(m)
+	}
+	f.removeFilters()
+	f.startAndWaitForVotes(holders)
+	f.require(f.waitUntil(time.Minute, time.Second, func() bool { return f.isGroupComplete(lacking.Key) }), "the group has not completed its cell")
+	f.dropAllRequests(wire.MethodPush)
+	if shouldDropLists {
+		f.dropRequests(wire.MethodList, func(_, receiver *member) bool { return slices.Contains(holders, receiver) })
+	}
+	for index, m := range holders {
+		f.restoreSnapshot(m, snapshots[index])
+	}
+	f.startAndWaitForVotes(holders)
+	f.sleep(f.networkFile.DepartureTimeout())
+	return holders, lacking
+}
+
+func TestCompleteGroupLearnsOfDistantHolders(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	runUntilForgotten(t, func(f *guardFixture) bool {
-		holders, lacking := f.restoreGroupWithoutHolders(46)
-		if !f.isGroupComplete(lacking.Key) {
-			return false
-		}
-		delete(f.recordsByKey, lacking.Key) // checkAbsentVote would end the run before the read returns.
-		err := f.readThrough(f.members[1], lacking.Key)
-		if errors.Is(err, api.ErrNotFound) {
-			symptom = fmt.Errorf("a saved record is on %v, and its read returned: %w", holders, err)
-		}
-		f.require(symptom != nil || errors.Is(err, api.ErrUnavailable), "the read returned %v", err)
-		return true
-	})
-	knownbug.Expect(t, "emptied-group-forgets-distant-holders", symptom)
+	for name, shouldDropLists := range map[string]bool{"listed": false, "without a list": true} {
+		runGuardTest(t, name, groupSize, func(f *guardFixture) {
+			holders, lacking := f.hideRecordFromCompleteGroup(shouldDropLists)
+			unwritten := lacking.Key
+			unwritten[len(unwritten)-1]++
+			f.requireRead("with running holders", f.members[1], lacking.Key, nil)
+			f.requireRead("with running holders", f.members[1], unwritten, api.ErrNotFound)
+			for _, m := range holders {
+				f.stopNode(m, false)
+			}
+			f.requireRead("with stopped holders", f.members[0], lacking.Key, api.ErrUnavailable)
+			if !shouldDropLists {
+				f.waitForEvictions(f.members[0], holders)
+				f.requireRead("with evicted holders", f.members[0], lacking.Key, api.ErrUnavailable)
+			}
+		})
+	}
 }

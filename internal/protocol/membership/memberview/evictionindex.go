@@ -1,7 +1,6 @@
 package memberview
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -59,6 +58,5 @@ func (v *View) listEvictedNear(keys record.Range, activeCount int) (nearby []*id
 	for _, key := range []record.Key{keys.First, keys.Last} {
 		nearby = v.evictionIndex.appendNearest(nearby, key, v.newNearbyFilter(key, activeCount))
 	}
-	slices.SortFunc(nearby, membertable.ComparePositions)
-	return slices.Compact(nearby)
+	return sortDistinct(nearby)
 }

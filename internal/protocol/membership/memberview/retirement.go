@@ -39,8 +39,10 @@ func (v *View) addMarker(evicted []voting.Tenure) []voting.Tenure {
 	return slices.Insert(evicted, index, marker)
 }
 
-// HasDepartures reports whether a checkpoint can have anything to cover.
-func (v *View) HasDepartures() bool { return len(v.Evicted) > 0 || v.GetSnapshot().Floor != 0 }
+// MayNeedCheckpoints reports whether a checkpoint can have anything to cover.
+func (v *View) MayNeedCheckpoints() bool {
+	return len(v.Evicted) > 0 || v.GetSnapshot().Floor != 0 || v.ActiveCount >= nearbyActiveCount
+}
 
 // ListMarkers returns the markers of the membership snapshot.
 func (v *View) ListMarkers() (markers []voting.Tenure) {

@@ -22,8 +22,6 @@ const (
 	panelSlack = 3
 	// nearbyActiveCount is the number of active members around a key that may hold copies of it.
 	nearbyActiveCount = 2 * quorum.GroupSize
-	// distantActiveCount bounds the active members that a group of suspect members asks for surplus.
-	distantActiveCount = 64
 )
 
 // View is an immutable snapshot of the present members.
@@ -216,25 +214,6 @@ func (v *View) ListNearby(key record.Key, included []placement.Position) []*iden
 	return nearby
 }
 
-// ListDistant returns the present members that can ever have been in the group of key, nearest first, until distantActiveCount of them are active.
-// None of them is behind quorum.GroupSize founders that have always been active.
-func (v *View) ListDistant(key record.Key) (members []*identity.Member) {
-	activeCount, founderCount := 0, 0
-	for position := range v.PresentRing.WalkNearest(key) {
-		member := v.GetMember(position)
-		if members = append(members, member); member.State != identity.StateActive {
-			continue
-		}
-		if activeCount++; member.Incarnation == 0 && member.GetStateSequence() == 0 {
-			founderCount++
-		}
-		if activeCount == distantActiveCount || founderCount == quorum.GroupSize {
-			break
-		}
-	}
-	return members
-}
-
 // ListNearbyEvictions returns the evicted or returned members that would be among the nearbyActiveCount active members nearest to either end of keys.
 // The marker of the retired members is near all keys.
 func (v *View) ListNearbyEvictions(keys record.Range) (nearby voting.NearbyEvictions) {
@@ -250,13 +229,8 @@ func (v *View) ListNearbyEvictions(keys record.Range) (nearby voting.NearbyEvict
 }
 
 // ListEvictedTenures is the Evicted of ListNearbyEvictions without the marker, but reaches margin active members further.
-func (v *View) ListEvictedTenures(keys record.Range, margin int) (evicted []voting.Tenure) {
-	for _, member := range v.listEvictedNear(keys, nearbyActiveCount+margin) {
-		if !member.IsPresent() {
-			evicted = append(evicted, membertable.GetTenure(member))
-		}
-	}
-	return evicted
+func (v *View) ListEvictedTenures(keys record.Range, margin int) []voting.Tenure {
+	return listDepartedTenures(v.listEvictedNear(keys, nearbyActiveCount+margin))
 }
 
 // newNearbyFilter returns a function that reports whether a member is on the ring of key, behind fewer than maxActiveCount active members.
