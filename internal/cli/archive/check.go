@@ -110,7 +110,9 @@ func (r checkResult) print(progress *progress, asJSON bool) error {
 	if r.Error != "" {
 		progress.printMessage("%s: %s", r.Key, r.Error)
 	} else if r.Verdict == verdictUnknown {
-		progress.printMessage("%s: %d holders did not answer in time", r.Key, r.UnfinishedCount)
+		progress.printMessage("%s: %d holders did not answer in time, or in the same close group", r.Key, r.UnfinishedCount)
+	} else if !r.Saved && r.CopyCount >= quorum.Write {
+		progress.printMessage("%s: not saved: its close group needs more than %d copies while revoked members have not handed over", r.Key, r.CopyCount)
 	}
 	return progress.printResult(fmt.Sprintf("%-7s %d/%d  %s  %s", r.Verdict, r.CopyCount, client.GroupSize, r.Key, quoteUnprintable(r.Name)))
 }
@@ -206,7 +208,7 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 	progress := startProgress(console, "check", false, func() int64 { return -1 })
 	pipeline := newPipeline(ctx, maxConcurrentWindows)
 	checker := &copyChecker{checkKeys: gateway.CheckCopies, batchSlots: semaphore.NewWeighted(maxConcurrentBatches), progress: progress}
-	counts, hasMissingChecksum := map[verdict]int{}, false
+	counts, hasMissingChecksum, condition := map[verdict]int{}, false, ""
 	var pending []*checkItem
 	pendingKeyCount, windowCount := 0, 0
 	submitPending := func() error {
@@ -216,6 +218,9 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 			for _, item := range items {
 				result := item.computeResult(options.MinCopies)
 				counts[result.Verdict]++
+				if result.Verdict != verdictOK && result.CopyCount >= options.MinCopies {
+					condition = ", or are not shown to be saved"
+				}
 				hasMissingChecksum = hasMissingChecksum || result.NotFound && item.isManifestEntry && len(item.Keys) == 1
 				if err := result.print(progress, options.JSON); err != nil {
 					return err
@@ -240,7 +245,7 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 	}
 	progress.finish(fmt.Sprintf("%d ok, %d low, %d missing, %d unknown,", counts[verdictOK], counts[verdictLow], counts[verdictMissing], counts[verdictUnknown]))
 	if failedCount := counts[verdictLow] + counts[verdictMissing] + counts[verdictUnknown]; err == nil && failedCount > 0 {
-		return fmt.Errorf("%d of %d entries have fewer than %d proved copies", failedCount, failedCount+counts[verdictOK], options.MinCopies)
+		return fmt.Errorf("%d of %d entries have fewer than %d proved copies%s", failedCount, failedCount+counts[verdictOK], options.MinCopies, condition)
 	}
 	return err
 }

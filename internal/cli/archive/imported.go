@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"path"
 	"strings"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/ipfs/go-cid"
@@ -59,16 +61,29 @@ func newCachedFetch(fetch tree.Fetch) tree.Fetch {
 	}
 }
 
-// findFile returns the file at the longest suffix of name that the tree has: a manifest's names may start with the imported path.
-func (t *importedTree) findFile(ctx context.Context, name string) (tree.Entry, error) {
+// useFile calls use with the file at each suffix of name that the tree has, longest first, until one succeeds: a manifest's names may
+// start with the imported path. use returns errOtherContent for a wrong file. Any other failure takes precedence, because that may be the right one.
+func (t *importedTree) useFile(ctx context.Context, name string, use func(tree.Entry) error) error {
+	var failure, mismatch error
 	names := strings.Split(path.Clean("/"+name), "/")[1:]
 	for index := range len(names) + 1 {
 		entry, err := tree.Resolve(ctx, t.fetch, t.root, names[index:]...)
-		if err == nil && entry.Kind == tree.KindFile || err != nil && !errors.Is(err, tree.ErrNoEntry) {
-			return entry, err
+		if errors.Is(err, tree.ErrNoEntry) || err == nil && entry.Kind != tree.KindFile {
+			continue
+		}
+		if err == nil {
+			err = use(entry)
+		}
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, errOtherContent):
+			mismatch = cmp.Or(mismatch, err)
+		case failure == nil || errors.Is(failure, client.ErrNotFound): // "Missing" must hold for every candidate.
+			failure = err
 		}
 	}
-	return tree.Entry{}, fmt.Errorf("%w: the checksum is not a record, and %s has no file %q", tree.ErrNoEntry, t.root, name)
+	return cmp.Or(failure, mismatch, fmt.Errorf("%w: the checksum is not a record, and %s has no file %q", tree.ErrNoEntry, t.root, name))
 }
 
 // copyVerified writes the content of file to destination, and then fails unless it has checksum.
@@ -85,21 +100,20 @@ func copyVerified(ctx context.Context, destination io.Writer, file tree.Entry, c
 
 // listBlockKeys returns the blocks of the file name, which must have checksum. It downloads the file to verify that,
 // unless one of localPaths has that checksum and the same blocks.
-func (t *importedTree) listBlockKeys(ctx context.Context, name string, checksum client.Key, localPaths []string) ([]client.Key, error) {
-	file, err := t.findFile(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	var keys []client.Key
-	err = tree.Source{Fetch: t.fetch}.WalkBlocks(ctx, file.CID, name, func(blocks tree.Blocks) error {
-		keys = blocks.Keys
-		return blocks.Err
+func (t *importedTree) listBlockKeys(ctx context.Context, name string, checksum client.Key, localPaths []string) (keys []client.Key, err error) {
+	getLocalKeys := sync.OnceValue(func() []client.Key { return computeBlockKeys(ctx, localPaths, checksum) })
+	err = t.useFile(ctx, name, func(file tree.Entry) error {
+		err := tree.Source{Fetch: t.fetch}.WalkBlocks(ctx, file.CID, name, func(blocks tree.Blocks) error {
+			keys = blocks.Keys
+			return blocks.Err
+		})
+		if err != nil {
+			return err
+		}
+		if localKeys := getLocalKeys(); localKeys != nil && localKeys[0] == keys[0] {
+			return nil
+		}
+		return copyVerified(ctx, io.Discard, file, checksum)
 	})
-	if err != nil {
-		return nil, err
-	}
-	if localKeys := computeBlockKeys(ctx, localPaths, checksum); localKeys != nil && localKeys[0] == keys[0] {
-		return keys, nil
-	}
-	return keys, copyVerified(ctx, io.Discard, file, checksum)
+	return keys, err
 }

@@ -187,11 +187,9 @@ func (r *restorer) restoreSingleRecord(ctx context.Context, entry manifest.Entry
 }
 
 func (r *restorer) restoreImportedFile(ctx context.Context, entry manifest.Entry, path string) error {
-	source, err := r.imported.findFile(ctx, entry.Name)
-	if err != nil {
-		return err
-	}
-	return r.createFile(path, source.Size, func(file io.Writer) error { return copyVerified(ctx, file, source, entry.Key) })
+	return r.imported.useFile(ctx, entry.Name, func(source tree.Entry) error {
+		return r.createFile(path, source.Size, func(file io.Writer) error { return copyVerified(ctx, file, source, entry.Key) })
+	})
 }
 
 func (r *restorer) checkExistingFile(path string, expected client.Key) error {

@@ -36,6 +36,8 @@ type Reply struct {
 	Err error
 	// IsInterim marks the report of Fanout.SendWithInterimReply, which has no message.
 	IsInterim bool
+	// RequestID is that of Fanout.SendWithID, or zero.
+	RequestID int32
 }
 
 // GetStatus returns the peer's status, or wire.StatusNoReply.
@@ -77,6 +79,7 @@ type peerHealth struct {
 	idleRoundTrip      idleRoundTrip
 	lastTransferAt     [transport.ClassCount]sched.Instant
 	suspectUntil       sched.Instant
+	lateUntil          sched.Instant
 	pendingPartCount   int
 }
 
@@ -170,6 +173,13 @@ func (c *Client) GetBaseRoundTrip() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.baseRoundTrip
+}
+
+// MarkLate records that peer answers pings, but has not answered a request that needs its disk in time. The mark lasts DownTimeout.
+func (c *Client) MarkLate(peer *identity.Member) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.getHealth(peer).lateUntil = c.runtime.Now().Add(DownTimeout)
 }
 
 // MarkSuspect records that peer has sent wrong bytes.

@@ -43,6 +43,15 @@ func (f *Fanout) Send(peer *identity.Member, request transport.Message) {
 	f.client.Send(peer, f.class, request, f.timeout, f.deliver)
 }
 
+// SendWithID is Send for a caller that has several requests for one peer. The reply has id as its RequestID.
+func (f *Fanout) SendWithID(id int32, peer *identity.Member, request transport.Message) {
+	f.pending = append(f.pending, peer)
+	f.client.Send(peer, f.class, request, f.timeout, func(reply Reply) {
+		reply.RequestID = id
+		f.deliver(reply)
+	})
+}
+
 // SendWithInterimReply is Send, but an interim reply precedes the reply if request has arrived and peer's handler is slow.
 func (f *Fanout) SendWithInterimReply(peer *identity.Member, request transport.Message) {
 	sentAt, isReported := f.client.runtime.Now(), false
@@ -101,6 +110,9 @@ func (f *Fanout) takeReply() (Reply, bool) {
 
 // CountPending returns the number of requests whose reply has not been received.
 func (f *Fanout) CountPending() int { return len(f.pending) }
+
+// ListPending returns the peer of each of those requests. The caller must not modify the result.
+func (f *Fanout) ListPending() []*identity.Member { return f.pending }
 
 // Receive returns the next reply. It returns false after timeout, or at once if no request is pending.
 func (f *Fanout) Receive(timeout time.Duration) (Reply, bool) {

@@ -100,6 +100,8 @@ type Health struct {
 	IsStalled bool
 	// IsSuspect reports a recent call of MarkSuspect.
 	IsSuspect bool
+	// IsLate reports a recent call of MarkLate.
+	IsLate bool
 	// LastTransferAt is the time of the last reply in the class for which a large body was sent or received.
 	LastTransferAt sched.Instant
 	// PendingPartCount counts the unanswered requests of wire.MethodReadPart and wire.MethodWritePart.
@@ -123,6 +125,7 @@ func (c *Client) CheckHealth(peer *identity.Member, class transport.Class, waiti
 	var sendProbe func()
 	result := Health{Delay: health.roundTrip, LastTransferAt: health.lastTransferAt[class], PendingPartCount: health.pendingPartCount}
 	result.IsSuspect = health.suspectUntil != 0 && c.runtime.Now() < health.suspectUntil
+	result.IsLate = health.lateUntil != 0 && c.runtime.Now() < health.lateUntil
 	if waitingSince != 0 || health.unansweredSince != 0 {
 		now := c.runtime.Now()
 		if health.unansweredSince != 0 {

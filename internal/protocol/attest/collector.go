@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
 )
 
 const (
@@ -40,9 +41,9 @@ type Collector struct {
 
 // pendingRecord is the state of one key. One round at a time modifies it.
 type pendingRecord struct {
-	key           record.Key
-	group         placement.Group
-	requiredCount int
+	key     record.Key
+	group   placement.Group
+	revoked revocation.Holders
 	// attestations is parallel to group.
 	attestations []attestation
 }
@@ -71,7 +72,12 @@ func (p *pendingRecord) listSigned() (signed []attestation) {
 	return signed
 }
 
-func (p *pendingRecord) isComplete() bool { return len(p.listSigned()) >= p.requiredCount }
+func (p *pendingRecord) isComplete() bool { return p.revoked.IsSaved(len(p.listSigned())) }
+
+// needsReplies reports whether a round must wait for its last pendingCount members: they can complete p, or are too many to do without.
+func (p *pendingRecord) needsReplies(pendingCount int) bool {
+	return !p.isComplete() && (pendingCount > quorum.MaxMissing || p.revoked.IsSaved(len(p.listSigned())+pendingCount))
+}
 
 func (p *pendingRecord) describeFailure() string {
 	var reasons []string
@@ -80,7 +86,7 @@ func (p *pendingRecord) describeFailure() string {
 			reasons = append(reasons, fmt.Sprintf("%.8s: %s", p.group[index], current.reason))
 		}
 	}
-	return fmt.Sprintf("%d of %d required signatures (%s)", len(p.listSigned()), p.requiredCount, strings.Join(reasons, "; "))
+	return fmt.Sprintf("%d of %d required signatures (%s)", len(p.listSigned()), p.revoked.GetWriteQuorum(), strings.Join(reasons, "; "))
 }
 
 // CollectReceipts implements api.Node.
@@ -88,7 +94,7 @@ func (c *Collector) CollectReceipts(keys []record.Key) receipt.Document {
 	deadline := c.Runtime.Now().Add(roundStartTimeout)
 	var records []*pendingRecord
 	for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), record.Key.Compare)) {
-		records = append(records, &pendingRecord{key: key, requiredCount: quorum.Write})
+		records = append(records, &pendingRecord{key: key})
 	}
 	delays := sched.Backoff{First: firstRetryDelay, Max: roundTimeout}
 	for pending, idlePassCount := slices.Clone(records), 0; ; idlePassCount++ {
@@ -120,7 +126,7 @@ func (c *Collector) runPass(pending []*pendingRecord, deadline sched.Instant) {
 		cell, count := view.Ring.FindCell(record.Range{First: pending[0].key, Last: record.FullRange.Last}), 0
 		for ; count < len(pending) && cell.Range.Contains(pending[count].key); count++ {
 			current := pending[count]
-			current.requiredCount = view.Revocations.FindHolders(current.key).GetWriteQuorum()
+			current.revoked = view.Revocations.FindHolders(current.key)
 			if !slices.Equal(current.group, cell.Group) {
 				current.group = cell.Group
 				current.attestations = slices.Repeat([]attestation{{reason: wire.StatusNoReply.String()}}, len(cell.Group))
@@ -152,9 +158,9 @@ func (c *Collector) runRound(view *membership.View, batch []*pendingRecord) {
 			fanout.Send(view.GetMember(position), wire.Encode(wire.MethodAttest, &request))
 		}
 	}
-	for deadline, isComplete := startedAt.Add(roundTimeout), false; ; {
+	for deadline, isDecided := startedAt.Add(roundTimeout), false; ; {
 		timeout := deadline.Sub(c.Runtime.Now())
-		if isComplete {
+		if isDecided {
 			timeout = fanout.LimitOptionalWait(timeout)
 		}
 		reply, ok := fanout.ReceiveUnlessStalled(timeout)
@@ -163,9 +169,9 @@ func (c *Collector) runRound(view *membership.View, batch []*pendingRecord) {
 		}
 		c.Membership.SyncTableOnMismatch(reply)
 		c.addReply(batch, slices.Index(group, reply.Peer.Position()), reply)
-		if !isComplete && !slices.ContainsFunc(batch, func(current *pendingRecord) bool { return !current.isComplete() }) {
+		if !isDecided && !slices.ContainsFunc(batch, func(current *pendingRecord) bool { return current.needsReplies(fanout.CountPending()) }) {
 			now := c.Runtime.Now()
-			deadline, isComplete = min(deadline, now.Add(max(minSpareTimeout, now.Sub(startedAt)))), true
+			deadline, isDecided = min(deadline, now.Add(max(minSpareTimeout, now.Sub(startedAt)))), true
 		}
 	}
 }

@@ -63,6 +63,9 @@ func (s *Signer) HandleAttest(request *wire.Attest) transport.Message {
 	if s.requestCount.Add(1) > maxRequestCount {
 		return wire.StatusBusy.NewReply()
 	}
+	if s.config.Store.GetFailure() != nil {
+		return wire.StatusDiskFailed.NewReply()
+	}
 	if s.config.Store.CheckDeviceReads() != nil {
 		return wire.StatusCannotProve.NewReply()
 	}

@@ -59,9 +59,15 @@ func (s *Reader) requestSmallRecords(keys []record.Key) map[record.Key]api.ReadO
 	for deadline := s.Runtime.Now().Add(batchTimeout); ; {
 		reply, ok := fanout.ReceiveUnlessStalled(deadline.Sub(s.Runtime.Now()))
 		if !ok {
+			for _, late := range fanout.ListPending() {
+				s.markUnlessStalled(late)
+			}
 			return received
 		}
 		entries, _ := rpc.Decode[wire.EntryList](reply)
+		if reply.GetStatus() == wire.StatusNoReply {
+			s.markUnlessStalled(reply.Peer)
+		}
 		if entries == nil {
 			continue
 		}
@@ -81,6 +87,13 @@ func (s *Reader) requestSmallRecords(keys []record.Key) map[record.Key]api.ReadO
 	}
 }
 
+// markUnlessStalled makes the next batches avoid a holder that has not replied although it answers pings, because its disk may hang.
+func (s *Reader) markUnlessStalled(holder *identity.Member) {
+	if !s.Client.GetHealth(holder).IsStalled {
+		s.Client.MarkLate(holder)
+	}
+}
+
 // assignHolders prefers this node, then a member that already has keys, and then the fastest one. It leaves out a key that would need a handshake.
 func (s *Reader) assignHolders(view *membership.View, keys []record.Key) map[placement.Position]wire.KeyList {
 	keysByHolder := map[placement.Position]wire.KeyList{}
@@ -97,7 +110,8 @@ func (s *Reader) assignHolders(view *membership.View, keys []record.Key) map[pla
 		}
 		ranked, _ := s.RankMembers(view.GetMembers(group))
 		if index = slices.IndexFunc(ranked, func(member *identity.Member) bool {
-			return hasRoom(member.Position()) && s.Client.IsConnected(member) && !s.Client.GetHealth(member).IsStalled
+			health := s.Client.GetHealth(member)
+			return hasRoom(member.Position()) && s.Client.IsConnected(member) && !health.IsStalled && !health.IsLate
 		}); index >= 0 {
 			keysByHolder[ranked[index].Position()] = wire.KeyList{key}
 		}

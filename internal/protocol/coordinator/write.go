@@ -50,7 +50,7 @@ func (s *Writer) CheckAdmission(size int) error {
 func (s *Writer) WriteRecord(item record.Record) (api.WriteResult, error) {
 	deadline := s.Runtime.Now().Add(RequestTimeout)
 	receipts, err := s.forwardWrite(item, deadline)
-	if err == nil && len(receipts) < quorum.Write {
+	if err == nil && !s.Membership.GetLocalState().Revocations.FindHolders(item.Key).IsSaved(len(receipts)) {
 		receipts, err = s.writeToGroup(item, deadline)
 	}
 	if err != nil {
@@ -104,7 +104,7 @@ func (s *Writer) writeToGroup(item record.Record, deadline sched.Instant) ([]wir
 		}
 		header.Group = current.group.ComputeID()
 		receipts := s.collectReceipts(view, current, header, item.Data)
-		if len(receipts) >= requiredCount {
+		if revoked.IsSaved(len(receipts)) {
 			ticket.Complete()
 			return receipts, nil
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
-	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
 )
 
 // A batch is one attempt with one request for each member. Whatever it leaves undone takes the path of a single record,
@@ -23,31 +23,37 @@ const (
 	// batchAdmissionTimeout and batchTimeout fit into the 30 s of an api.Node beside RequestTimeout.
 	batchAdmissionTimeout = time.Second
 	batchTimeout          = 3500 * time.Millisecond
-	// A confirmation has up to two rounds.
-	confirmationTimeout = 2 * replica.ConfirmationReadTimeout
 )
 
 // batchedWrite is one distinct record of a batch.
 type batchedWrite struct {
 	record.Record
-	group   placement.Group
-	groupID placement.GroupID
-	// requiredCount is zero for a record that takes no part in the attempt.
-	requiredCount int
-	replicas      []placement.Position
-	// unasked are the members of group that have had no request, and pendingCount is the number of those in the round that have not replied.
+	group    placement.Group
+	groupID  placement.GroupID
+	revoked  revocation.Holders
+	replicas []placement.Position
+	// unasked are the members of group that have had no request, and pendingCount is the number of the others that have not replied.
 	unasked      []placement.Position
 	pendingCount int
 }
 
 func (w *batchedWrite) canBeSaved() bool {
-	return !w.isSaved() && len(w.replicas)+w.pendingCount+len(w.unasked) >= w.requiredCount
+	return !w.isSaved() && w.revoked.IsSaved(len(w.replicas)+w.pendingCount+len(w.unasked))
 }
 
-func (w *batchedWrite) isUndecided() bool { return w.pendingCount > 0 && w.canBeSaved() }
+func (w *batchedWrite) isSaved() bool { return w.revoked.IsSaved(len(w.replicas)) }
 
-func (w *batchedWrite) isSaved() bool {
-	return w.requiredCount > 0 && len(w.replicas) >= w.requiredCount
+// startAttempt discards the replies so far, and takes the record's group from view.
+func (w *batchedWrite) startAttempt(view *membership.View) {
+	group := view.Ring.FindGroup(w.Key)
+	*w = batchedWrite{Record: w.Record, group: group, groupID: group.ComputeID(), revoked: view.Revocations.FindHolders(w.Key), unasked: group}
+}
+
+// takeUnasked returns the first count of the unasked members, or all of them, which then count as pending.
+func (w *batchedWrite) takeUnasked(count int) (receivers []placement.Position) {
+	count = min(count, len(w.unasked))
+	receivers, w.unasked, w.pendingCount = w.unasked[:count], w.unasked[count:], w.pendingCount+count
+	return receivers
 }
 
 // batchedWrites is ascending by key.
@@ -105,86 +111,50 @@ func (s *Writer) attemptBatch(writes batchedWrites) {
 	}
 	defer ticket.Close()
 	s.Stage.YieldUplink(sentBytes)
-	if s.collectBatchReceipts(s.Membership.GetLocalState().View, writes, false, batchTimeout) {
+	if s.collectBatchReceipts(s.Membership.GetLocalState().View, writes) {
 		ticket.Complete()
 	}
 }
 
-// ConfirmRecords implements api.Batches.
-func (s *Writer) ConfirmRecords(keys []record.Key) []bool {
-	items := make([]record.Record, len(keys))
-	for index, key := range keys {
-		items[index].Key = key
-	}
-	writes := newBatchedWrites(items)
-	view := s.Membership.GetLocalState().View
-	for range 2 {
-		s.collectBatchReceipts(view, writes, true, confirmationTimeout)
-	}
-	isSaved := make([]bool, len(keys))
-	for index, key := range keys {
-		isSaved[index] = writes[writes.findIndex(key)].isSaved()
-	}
-	return isSaved
-}
-
 // collectBatchReceipts sets the replicas of writes. It returns false if it has stopped waiting for a reply that could save one.
-func (s *Writer) collectBatchReceipts(view *membership.View, writes batchedWrites, isConfirmation bool, timeout time.Duration) bool {
+func (s *Writer) collectBatchReceipts(view *membership.View, writes batchedWrites) bool {
 	writesByMember := map[placement.Position]batchedWrites{}
 	for _, write := range writes {
-		for _, position := range s.chooseBatchReceivers(view, write, isConfirmation) {
+		write.startAttempt(view)
+		for _, position := range append(listJoiners(view, write.group, write.Key), write.takeUnasked(quorum.GroupSize)...) {
 			writesByMember[position] = append(writesByMember[position], write)
 		}
 	}
-	fanout := s.Client.NewFanout(transport.ClassWrite, timeout)
+	fanout := s.Client.NewFanout(transport.ClassWrite, batchTimeout)
 	fanout.Observe = func(reply rpc.Reply) {
-		if position := reply.Peer.Position(); !isConfirmation && reply.GetStatus() != wire.StatusIncomplete && isMissed(reply) {
+		if position := reply.Peer.Position(); reply.GetStatus() != wire.StatusIncomplete && isMissed(reply) {
 			s.hints.noteMissedWrites(position, writesByMember[position].listKeys(position)...)
 		}
 	}
 	for _, member := range view.GetMembers(slices.SortedFunc(maps.Keys(writesByMember), placement.Position.Compare)) {
-		fanout.Send(member, writesByMember[member.Position()].buildRequest(isConfirmation))
+		fanout.Send(member, writesByMember[member.Position()].buildRequest(false))
 	}
-	for deadline := s.Runtime.Now().Add(timeout); slices.ContainsFunc(writes, (*batchedWrite).isUndecided); {
+	for deadline := s.Runtime.Now().Add(batchTimeout); slices.ContainsFunc(writes, (*batchedWrite).canBeSaved); {
 		reply, ok := fanout.ReceiveUnlessStalled(fanout.LimitOptionalWait(deadline.Sub(s.Runtime.Now())))
 		if !ok {
 			return false
 		}
-		position := reply.Peer.Position()
-		requested := writesByMember[position]
-		for index, status := range wire.DecodeStatuses(reply.GetStatus(), reply.Body, len(requested)) {
-			if write := requested[index]; write.group.Contains(position) {
-				if write.pendingCount--; status == wire.StatusOK {
-					write.replicas = append(write.replicas, position)
-				}
-			}
-		}
+		writesByMember[reply.Peer.Position()].addReply(reply)
 	}
 	return true
 }
 
-// chooseBatchReceivers returns the members that a round asks for write, none of which it has asked before.
-// A confirmation costs each a seek, so its first round asks only a quorum.
-func (s *Writer) chooseBatchReceivers(view *membership.View, write *batchedWrite, isConfirmation bool) (receivers []placement.Position) {
-	askedCount := quorum.GroupSize
-	if write.pendingCount = 0; write.group == nil {
-		write.group, write.requiredCount = view.Ring.FindGroup(write.Key), view.Revocations.FindHolders(write.Key).GetWriteQuorum()
-		if write.groupID, write.unasked = write.group.ComputeID(), write.group; isConfirmation {
-			ranked, _ := s.RankMembers(view.GetMembers(write.group))
-			write.unasked, askedCount = nil, write.requiredCount
-			for _, member := range ranked {
-				write.unasked = append(write.unasked, member.Position())
+// addReply counts the reply to the request for writes, and returns its status for each.
+func (writes batchedWrites) addReply(reply rpc.Reply) []wire.Status {
+	position, statuses := reply.Peer.Position(), wire.DecodeStatuses(reply.GetStatus(), reply.Body, len(writes))
+	for index, status := range statuses {
+		if write := writes[index]; write.group.Contains(position) {
+			if write.pendingCount--; status == wire.StatusOK {
+				write.replicas = append(write.replicas, position)
 			}
 		}
-	} else if !write.canBeSaved() {
-		return nil
 	}
-	write.pendingCount = min(askedCount, len(write.unasked))
-	receivers, write.unasked = write.unasked[:write.pendingCount], write.unasked[write.pendingCount:]
-	if !isConfirmation {
-		return append(listJoiners(view, write.group, write.Key), receivers...)
-	}
-	return receivers
+	return statuses
 }
 
 // listKeys returns the keys of the writes whose group has the member at position.

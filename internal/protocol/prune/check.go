@@ -19,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	checkReadTimeout       = 20 * time.Second
 	checkRoundStartTimeout = 24 * time.Second
 	checkRoundTimeout      = 4 * time.Second
+	// lateHolderTimeout replaces checkRoundTimeout for a holder that has recently been late, unless a record needs its proof to be saved.
+	lateHolderTimeout = 500 * time.Millisecond
 	// A record whose group changes or disagrees gets up to maxCheckPassCount challenges. Their delays double from firstCheckRetryDelay.
 	maxCheckPassCount    = 6
 	firstCheckRetryDelay = 50 * time.Millisecond
@@ -46,6 +49,8 @@ type checkedRecord struct {
 	needsChallenge bool
 	// stalledHolders are the members that the latest round did not wait for.
 	stalledHolders []*identity.Member
+	// hasSkippedHolder is true if the latest round has stopped waiting for a holder after lateHolderTimeout.
+	hasSkippedHolder bool
 }
 
 // copyCheck is one call of CheckCopies.
@@ -55,6 +60,8 @@ type copyCheck struct {
 	startedAt sched.Instant
 	keys      []record.Key    // ascending
 	records   []checkedRecord // parallel to keys
+	// awaitsLateHolders is false until the challenges of the records that lack only late holders.
+	awaitsLateHolders bool
 }
 
 // CheckCopies implements api.Node. readRecord supplies the bytes that the proofs are verified against.
@@ -65,6 +72,7 @@ func (s *Service) CheckCopies(keys []record.Key, readRecord func(record.Key) ([]
 	c.refreshHolders(s.Membership.GetLocalState().View)
 	c.challengeUntilAgreed()
 	c.waitForStalledHolders()
+	c.awaitsLateHolders = true
 	c.challengeUntilAgreed()
 	results := make([]api.CopyCheck, len(keys))
 	for index, key := range keys {
@@ -150,7 +158,8 @@ func (c *copyCheck) challengeUntilAgreed() {
 	}
 }
 
-// waitForStalledHolders gives each stalled holder checkRoundTimeout to answer. Afterwards, only the records of those that did need a challenge.
+// waitForStalledHolders gives each stalled holder checkRoundTimeout to answer. Afterwards, only the records of those that did need a challenge,
+// and the unsaved ones with a skipped holder.
 // It waits for all of them together, because a wait in each round would add up to minutes.
 func (c *copyCheck) waitForStalledHolders() {
 	var holders []*identity.Member
@@ -160,7 +169,8 @@ func (c *copyCheck) waitForStalledHolders() {
 	slices.SortFunc(holders, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
 	c.service.Client.WaitForRecovery(slices.Compact(holders), min(checkRoundTimeout, checkRoundStartTimeout-c.getElapsed()))
 	for index, current := range c.records {
-		c.records[index].needsChallenge = slices.ContainsFunc(current.stalledHolders, func(holder *identity.Member) bool { return !c.service.isStalled(holder) })
+		c.records[index].needsChallenge = current.hasSkippedHolder && !current.result.Saved ||
+			slices.ContainsFunc(current.stalledHolders, func(holder *identity.Member) bool { return !c.service.isStalled(holder) })
 	}
 }
 
@@ -170,7 +180,7 @@ func (c *copyCheck) challengeGroups(view *membership.View) bool {
 	copiesByHolder := map[placement.Position][]*challengedCopy{}
 	for _, entry := range c.listPending() {
 		group := view.Ring.FindGroup(entry.Key)
-		current := &challengedRecord{checkedRecord: c.findRecord(entry.Key), groupID: group.ComputeID()}
+		current := &challengedRecord{checkedRecord: c.findRecord(entry.Key), groupID: group.ComputeID(), revoked: view.Revocations.FindHolders(entry.Key)}
 		for _, holder := range view.GetMembers(group) {
 			added := &challengedCopy{challengedRecord: current, holder: holder, status: wire.StatusBusy}
 			current.copies, copiesByHolder[holder.Position()] = append(current.copies, added), append(copiesByHolder[holder.Position()], added)
@@ -197,6 +207,7 @@ func (c *copyCheck) challengeGroups(view *membership.View) bool {
 type challengedRecord struct {
 	*checkedRecord
 	groupID placement.GroupID
+	revoked revocation.Holders
 	copies  []*challengedCopy
 }
 
@@ -205,25 +216,29 @@ type challengedCopy struct {
 	*challengedRecord
 	holder *identity.Member
 	// status is wire.StatusBusy while the holder may have the record, and has not answered.
-	status                                  wire.Status
-	mayGiveReceipt, isStalled, hasOtherView bool
+	status                                             wire.Status
+	mayGiveReceipt, isStalled, isSkipped, hasOtherView bool
 }
 
 // challengeHolder asks for copies, which have one holder and ascending keys, in one request after another.
 func (c *copyCheck) challengeHolder(self placement.Position, copies []*challengedCopy) {
-	s, holder := c.service, copies[0].holder
+	s, holder, timeout := c.service, copies[0].holder, checkRoundTimeout
+	if !c.awaitsLateHolders && s.Client.GetHealth(holder).IsLate {
+		timeout = lateHolderTimeout
+	}
 	for failureCount := 0; len(copies) > 0 && failureCount < maxFailureCount && c.mayStartRound(); {
 		count, byteCount := 0, 0
 		for ; count < min(len(copies), maxCopyProofCount) && (count == 0 || byteCount+int(copies[count].size) <= qos.TurnBytes); count++ {
 			byteCount += int(copies[count].size)
 		}
-		if s.isStalled(holder) || !c.requestProofs(self, copies[:count]) {
+		if s.isStalled(holder) || !c.requestProofs(self, copies[:count], timeout) {
 			for _, unanswered := range copies {
 				if unanswered.isStalled = s.isStalled(holder); s.Client.IsDown(holder) {
 					unanswered.status = wire.StatusNoReply
 				}
+				unanswered.isSkipped = !unanswered.isStalled && timeout < checkRoundTimeout
 			}
-			return
+			break
 		}
 		previousCount := len(copies)
 		if copies = slices.DeleteFunc(copies, func(asked *challengedCopy) bool { return asked.status != wire.StatusBusy }); len(copies) == previousCount {
@@ -231,11 +246,14 @@ func (c *copyCheck) challengeHolder(self placement.Position, copies []*challenge
 			sched.Sleep(s.Runtime, time.Duration(failureCount)*retryDelay)
 		}
 	}
+	if len(copies) > 0 && !copies[0].isStalled && timeout == checkRoundTimeout && c.mayStartRound() {
+		s.Client.MarkLate(holder)
+	}
 }
 
 // requestProofs sets the statuses of copies, or returns false if their holder does not reply in time.
 // After an invalid proof it asks once more, so that the holder finds a copy with a wrong hash.
-func (c *copyCheck) requestProofs(self placement.Position, copies []*challengedCopy) (hasReplied bool) {
+func (c *copyCheck) requestProofs(self placement.Position, copies []*challengedCopy, timeout time.Duration) (hasReplied bool) {
 	s, holder, request := c.service, copies[0].holder, wire.ProveCopies{Nonce: c.nonce}
 	digests := make([]proof.Digest, len(copies))
 	for index, asked := range copies {
@@ -246,7 +264,7 @@ func (c *copyCheck) requestProofs(self placement.Position, copies []*challengedC
 	for _, request.VerifyHashes = range []bool{false, true} {
 		fanout := s.Client.NewFanout(transport.ClassAudit, checkRoundTimeout)
 		fanout.Send(holder, wire.Encode(wire.MethodProveCopies, &request))
-		message, ok := fanout.ReceiveUnlessStalled(checkRoundTimeout)
+		message, ok := fanout.ReceiveUnlessStalled(timeout)
 		if !ok || message.GetStatus() == wire.StatusNoReply {
 			return false
 		}
@@ -270,7 +288,7 @@ func (c *copyCheck) requestProofs(self placement.Position, copies []*challengedC
 func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 	result := api.CopyCheck{Key: r.result.Key, Provers: []placement.Position{}}
 	answerCount, receiptCount, isDisputed := 0, 0, false
-	r.stalledHolders = nil
+	r.stalledHolders, r.hasSkippedHolder = nil, false
 	for _, current := range r.copies {
 		switch current.status {
 		case wire.StatusOK:
@@ -279,18 +297,23 @@ func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 			}
 		case wire.StatusNotHeld:
 			answerCount++
-		case wire.StatusBusy:
+		case wire.StatusBusy, wire.StatusViewMismatch, wire.StatusUnknownPeer:
 			result.UnfinishedCount++
 		}
+		r.hasSkippedHolder = r.hasSkippedHolder || current.isSkipped
 		if isDisputed = isDisputed || current.hasOtherView; current.isStalled {
 			r.stalledHolders = append(r.stalledHolders, current.holder)
 		}
 	}
-	r.needsChallenge = isDisputed || answerCount < quorum.GroupSize && !isGroupCurrent
-	switch result.Saved = receiptCount >= quorum.Write; {
+	result.Saved = r.revoked.IsSaved(receiptCount)
+	// A member proves its copy without a receipt only during a change of the group: its take-over is unconfirmed or, before the
+	// release that reports a mismatch there, its view has changed during the read.
+	lacksOnlyReceipts := !result.Saved && r.revoked.IsSaved(len(result.Provers))
+	r.needsChallenge = isDisputed || lacksOnlyReceipts || len(result.Provers) < quorum.GroupSize && !isGroupCurrent
+	switch {
 	case r.needsChallenge && !result.Saved:
 		result.Error = textViewMismatch
-	case result.UnfinishedCount > 0 && answerCount < quorum.Write:
+	case result.UnfinishedCount > 0 && !r.revoked.IsSaved(answerCount):
 		result.Error = textTimeout
 	}
 	if result.Error == "" || !r.result.Saved {

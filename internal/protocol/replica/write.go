@@ -102,7 +102,7 @@ func (s *Server) confirmCopies(entries wire.EntryList) []wire.Status {
 	for index, entry := range entries {
 		keys[index] = entry.Key
 	}
-	if s.Store.CheckDeviceReads() != nil || !slices.ContainsFunc(keys, s.Store.Has) {
+	if s.Store.GetFailure() != nil || s.Store.CheckDeviceReads() != nil || !slices.ContainsFunc(keys, s.Store.Has) {
 		return statuses
 	}
 	deadline := s.Runtime.Now().Add(ConfirmationReadTimeout)
