@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
-// absentEntries reports the entries of a tree that are missing or withheld. No rerun gets past those, so the command continues without them.
+// absentEntries reports the entries of a tree that are missing, withheld or invalid, or that the output cannot take. No rerun gets past those, so the command continues without them.
 type absentEntries struct {
 	progress *progress
 
@@ -18,10 +22,16 @@ type absentEntries struct {
 	firstErr   error
 }
 
+// permanentEntryErrors concern only one entry. The system's errors are for a name, a link or a size that the output's filesystem refuses.
+var permanentEntryErrors = []error{
+	client.ErrNotFound, client.ErrWithheld, tree.ErrInvalid,
+	fs.ErrExist, fs.ErrPermission, syscall.ENOENT, syscall.ENAMETOOLONG, syscall.EINVAL, syscall.EILSEQ, syscall.EFBIG,
+}
+
 // handleFailure is a tree.FailureHandler.
 func (a *absentEntries) handleFailure(err error) error {
-	if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrWithheld) {
-		return err
+	if !slices.ContainsFunc(permanentEntryErrors, func(target error) bool { return errors.Is(err, target) }) {
+		return fmt.Errorf("stopped early: %w", err)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -37,5 +47,5 @@ func (a *absentEntries) getError() error {
 	if a.firstErr == nil {
 		return nil
 	}
-	return fmt.Errorf("%d entries are missing or withheld, first: %w", a.entryCount, a.firstErr)
+	return fmt.Errorf("%d entries were left out, first: %w", a.entryCount, a.firstErr)
 }

@@ -149,7 +149,7 @@ func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path
 		return
 	}
 	r.output.CreateSmall(path, data, func(err error) {
-		if errors.Is(err, fs.ErrExist) { // The manifest has the path twice.
+		if outputfile.IsConflict(err) { // The manifest has the path twice, or another restore is running.
 			err = r.restoreSingleRecord(ctx, entry, path)
 		} else if err == nil {
 			r.countWrite(int64(len(data)))
@@ -169,6 +169,14 @@ func (r *restorer) restoreSingleRecord(ctx context.Context, entry manifest.Entry
 	if err := r.checkExistingFile(path, entry.Key); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	err := r.downloadFile(ctx, entry, path)
+	if errors.Is(err, fs.ErrExist) && r.checkExistingFile(path, entry.Key) == nil { // Another restore has written it meanwhile.
+		return nil
+	}
+	return err
+}
+
+func (r *restorer) downloadFile(ctx context.Context, entry manifest.Entry, path string) error {
 	data, err := r.source.Fetch(ctx, entry.Key)
 	switch {
 	case err == nil:

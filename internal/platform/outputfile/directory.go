@@ -174,7 +174,7 @@ func (d *Directory) CreateResumable(name string, write func(*os.File) error, isT
 	return commitNew(d.Root, temporaryName, name, err)
 }
 
-// openResumable returns a locked temporary file for name. The lock keeps another process from taking it for a leftover.
+// openResumable returns a locked temporary file for name.
 func (d *Directory) openResumable(name string) (file *os.File, temporaryName string, err error) {
 	leftovers := d.listLeftovers(name)
 	for index, leftover := range leftovers {
@@ -193,14 +193,7 @@ func (d *Directory) openResumable(name string) (file *os.File, temporaryName str
 		file.Close()
 	}
 	d.removeLeftovers(leftovers)
-	if file, temporaryName, err = createTemporary(d.Root, name); err == nil {
-		_ = lockFile(file) // Without locks, no process adopts a file.
-	}
-	return file, temporaryName, err
-}
-
-func lockFile(file *os.File) error {
-	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	return createLockedTemporary(d.Root, name)
 }
 
 // listLeftovers returns the temporary files for name that existed before the first write to its directory.
@@ -235,8 +228,20 @@ func (d *Directory) readLeftovers(directory string) (names leftoverNames) {
 	return names
 }
 
+// removeLeftovers keeps the files that a running process has locked.
 func (d *Directory) removeLeftovers(temporaryNames []string) {
 	for _, temporaryName := range temporaryNames {
-		_ = d.Root.Remove(temporaryName) // A leftover only wastes space.
+		file, err := d.Root.OpenFile(temporaryName, os.O_RDWR|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			continue
+		}
+		if !errors.Is(lockFile(file), syscall.EWOULDBLOCK) {
+			_ = d.Root.Remove(temporaryName) // A leftover only wastes space.
+		}
+		file.Close()
 	}
 }
+
+// IsConflict reports whether the result err of CreateSmall may be the work of another writer of the same name.
+// The caller should then compare the file, or write it with Create: a small file holds no lock while it waits for its sync.
+func IsConflict(err error) bool { return errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) }

@@ -29,11 +29,15 @@ func Create(root *os.Root, name string, write func(io.Writer) error) error {
 	if err := checkAbsent(root, name); err != nil {
 		return err
 	}
-	temporaryName, err := writeTemporary(root, name, func(file *os.File) error { return write(file) })
+	file, temporaryName, err := createLockedTemporary(root, name)
 	if err != nil {
 		return err
 	}
-	return commitNew(root, temporaryName, name, nil)
+	defer file.Close() // The lock lasts until the file has its name.
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	return commitNew(root, temporaryName, name, err)
 }
 
 // commitNew renames the temporary file to name, unless writeErr is set or name exists. It removes the file after an error.
@@ -49,9 +53,9 @@ func commitRename(root *os.Root, temporaryName, name string, err error) error {
 		err = root.Rename(temporaryName, name)
 	}
 	if err != nil {
-		return errors.Join(err, root.Remove(temporaryName))
+		_ = root.Remove(temporaryName) // A leftover only wastes space.
 	}
-	return nil
+	return err
 }
 
 func checkAbsent(root *os.Root, name string) error {
@@ -137,17 +141,18 @@ func replaceByRename(path string, content *io.SectionReader, existing fs.FileInf
 		return err
 	}
 	defer root.Close()
-	temporaryName, err := writeTemporary(root, name, func(file *os.File) error {
-		if existing != nil {
-			_ = file.Chmod(existing.Mode().Perm()) // Some filesystems have no permissions.
-		}
-		_, err := io.Copy(file, io.NewSectionReader(content, 0, content.Size()))
-		return err
-	})
+	file, temporaryName, err := createLockedTemporary(root, name)
 	if err != nil {
 		return err
 	}
-	return commitRename(root, temporaryName, name, nil)
+	defer file.Close()
+	if existing != nil {
+		_ = file.Chmod(existing.Mode().Perm()) // Some filesystems have no permissions.
+	}
+	if _, err = io.Copy(file, io.NewSectionReader(content, 0, content.Size())); err == nil {
+		err = file.Sync()
+	}
+	return commitRename(root, temporaryName, name, err)
 }
 
 // getTemporaryPrefix returns how the temporary files for name start. It has a hash, because name may have the maximum length.
@@ -162,17 +167,20 @@ func createTemporary(root *os.Root, name string) (file *os.File, temporaryName s
 	return file, temporaryName, err
 }
 
-// writeTemporary fills and syncs a new file in the directory of name. It removes the file after an error.
-func writeTemporary(root *os.Root, name string, write func(*os.File) error) (temporaryName string, err error) {
-	file, temporaryName, err := createTemporary(root, name)
-	if err != nil {
-		return "", err
+// createLockedTemporary is createTemporary with a lock, which keeps another process from taking the file for a leftover.
+func createLockedTemporary(root *os.Root, name string) (file *os.File, temporaryName string, err error) {
+	for {
+		if file, temporaryName, err = createTemporary(root, name); err != nil {
+			return nil, "", err
+		}
+		// Any other error means a filesystem without locks. Another process may have removed the file just before the lock.
+		if !errors.Is(lockFile(file), syscall.EWOULDBLOCK) && checkAbsent(root, temporaryName) != nil {
+			return file, temporaryName, nil
+		}
+		file.Close()
 	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return "", errors.Join(err, root.Remove(temporaryName))
-	}
-	return temporaryName, nil
+}
+
+func lockFile(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 }

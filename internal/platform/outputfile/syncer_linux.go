@@ -3,6 +3,7 @@ package outputfile
 import (
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,10 @@ var wholeSyncTypes = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.
 type filesystemSyncer struct {
 	directory *os.File
 	device    uint64
+	// failure is the first error of syncfs. The kernel reports it only once, and it may concern any file written until then.
+	failure atomic.Pointer[error]
+	// syncFilesystem is unix.Syncfs, except in tests.
+	syncFilesystem func(descriptor int) error
 }
 
 func openFilesystemSyncer(root *os.Root) *filesystemSyncer {
@@ -28,17 +33,25 @@ func openFilesystemSyncer(root *os.Root) *filesystemSyncer {
 		directory.Close()
 		return nil
 	}
-	return &filesystemSyncer{directory, status.Dev}
+	return &filesystemSyncer{directory: directory, device: status.Dev, syncFilesystem: unix.Syncfs}
 }
 
-// covers is false for a file below a mount point.
+// covers is false for a file below a mount point, and for every file after a failure.
 func (s *filesystemSyncer) covers(file *os.File) bool {
 	var status unix.Stat_t
-	return s != nil && unix.Fstat(int(file.Fd()), &status) == nil && status.Dev == s.device
+	return s != nil && s.failure.Load() == nil && unix.Fstat(int(file.Fd()), &status) == nil && status.Dev == s.device
 }
 
+// syncAll returns nil only if every file that covers has accepted so far is synced.
 func (s *filesystemSyncer) syncAll() error {
-	return os.NewSyscallError("syncfs", unix.Syncfs(int(s.directory.Fd())))
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	err := os.NewSyscallError("syncfs", s.syncFilesystem(int(s.directory.Fd())))
+	if err != nil {
+		s.failure.Store(&err)
+	}
+	return err
 }
 
 // renameNew renames a file within parent, and returns false if newName exists or anything else fails.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"strings"
@@ -48,18 +49,24 @@ func (g *Gateway) serveTreeOnce(response http.ResponseWriter, r *http.Request) (
 	if format.mediaType == carType {
 		return g.serveCAR(w, r, format.parameters)
 	}
-	isRaw := format.mediaType == rawBlockType
-	if isRaw && len(w.names) == 0 {
-		return g.serveBlock(w.download, r, w.root)
+	if format.mediaType == rawBlockType {
+		id := w.root
+		if len(w.names) > 0 {
+			err = w.runAttempts(func() (err error) {
+				id, err = w.newBlockSource(readAheadCount).ResolveCID(r.Context(), w.root, w.names...)
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+		return g.serveBlock(w.download, r, id)
 	}
 
 	if err := w.runAttempts(w.resolveEntry); err != nil {
 		return err
 	}
 	switch id := w.entry.CID; {
-	case isRaw:
-		w.entry = nil // The block is read again.
-		return g.serveBlock(w.download, r, id)
 	case w.entry.Kind == tree.KindDirectory:
 		return serveDirectory(w, r)
 	case strings.HasSuffix(r.URL.Path, "/"):
@@ -100,12 +107,19 @@ func serveFile(w *treeResponse, r *http.Request, id cid.Cid, size int64) error {
 }
 
 func (g *Gateway) serveBlock(w *download, r *http.Request, id cid.Cid) error {
+	inlineBlock, isInline := tree.GetInlineBlock(id)
 	key, err := tree.ExtractKey(id)
-	if err != nil {
+	if err != nil && !isInline {
 		return err
 	}
 	w.Header().Set("Content-Disposition", `attachment; filename="`+id.String()+`.bin"`)
-	err = g.serveRecord(w, r, key, []string{rawBlockType})
+	if isInline {
+		setContentHeaders(w.Header(), []string{rawBlockType})
+		w.Header().Set("Etag", `"`+id.String()+`.raw"`)
+		err = serveContent(w, r, bytes.NewReader(inlineBlock))
+	} else {
+		err = g.serveRecord(w, r, key, []string{rawBlockType})
+	}
 	if err != nil {
 		w.Header().Del("Content-Disposition")
 	}

@@ -69,7 +69,8 @@ func TestServeTree(t *testing.T) {
 		}
 	}
 	for path, expected := range map[string]int{
-		root + "/absent": 404, root + "/a.js/x": 404, root + "/a.js/": 404, root + "?format=tar": 400, "/ipfs/nonsense": 400,
+		"/ipfs/bafkqaaa?format=raw": 200,
+		root + "/absent":            404, root + "/a.js/x": 404, root + "/a.js/": 404, root + "?format=tar": 400, "/ipfs/nonsense": 400,
 		"/ipfs/bafkrcfg2hgr642r6nnfq2msvx7xzkyayscx5qbyj": 400, "/ipfs/QmUNLLsPACCz1vLxQVkXqqLX5R1X345qqfHbsf67hvA3Nn": 404,
 	} {
 		expectStatus(t, g, newRequest("GET", path, nil), expected)

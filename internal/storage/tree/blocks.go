@@ -125,7 +125,7 @@ func (s *blockService) Get(ctx context.Context, id cid.Cid) (ipld.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.allowance.Add(-max(int64(len(data)), minBlockCost))
+	s.allowance.Add(-getBlockCost(len(data)))
 	if err := s.reserveDecoded(id, data); err != nil {
 		return nil, fmt.Errorf("decode block %s: %w", id, err)
 	}
@@ -139,17 +139,16 @@ func (s *blockService) Get(ctx context.Context, id cid.Cid) (ipld.Node, error) {
 	return node, nil
 }
 
+// decodeBlock returns a block of any codec but dag-pb as a node without links.
 func decodeBlock(id cid.Cid, data []byte) (ipld.Node, error) {
 	block, err := blocks.NewBlockWithCid(data, id)
 	switch {
 	case err != nil:
 		return nil, err
-	case id.Type() == cid.Raw:
-		return merkledag.DecodeRawBlock(block)
 	case id.Type() == cid.DagProtobuf:
 		return merkledag.DecodeProtobufBlock(block)
 	}
-	return nil, fmt.Errorf("codec is %#x, expected raw or dag-pb", id.Type())
+	return &merkledag.RawNode{Block: block}, nil
 }
 
 // GetMany fetches the blocks concurrently, at most fetchConcurrency at a time.

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -20,9 +19,9 @@ const (
 	carBufferBytes = 64 << 10
 	// indexedBlockBytes is the memory of go-car's index for each block. Charging every visit also ends a tree that repeats its subtrees.
 	indexedBlockBytes = 192
-	// dataModelExpansion bounds the memory of a decoded dag-cbor or dag-json block, as a multiple of its size.
-	dataModelExpansion = 64
-	// maxBlockDepth allows a sharded directory and a file of several levels at each of maxDepth levels.
+	// dataModelExpansion bounds the memory of a dag-cbor or dag-json block and its links, as a multiple of its size.
+	dataModelExpansion = 8
+	// maxBlockDepth bounds the prefetcher. It allows a sharded directory and a file of several levels at each of maxDepth levels.
 	maxBlockDepth = 8 * maxDepth
 )
 
@@ -64,6 +63,19 @@ type CAR struct {
 	output storage.WritableCar
 	queue  carQueue
 	paths  pathChecker
+	// frames has the blocks on the current path that have links left to write. A DAG may be too deep for recursion.
+	frames []carFrame
+}
+
+// carFrame has the selected links of a block, from nextIndex on.
+type carFrame struct {
+	links     []Link
+	nextIndex int
+	// writeChild is as in writeBlockAndLinks.
+	writeChild func(int, carBlock) error
+	// pathLength and indexLength are those of the block, for CAR.paths.
+	pathLength, indexLength int
+	reservedBytes           int
 }
 
 type carBlock struct {
@@ -73,7 +85,7 @@ type carBlock struct {
 	pathLength int
 }
 
-// OpenCAR resolves the entry that names lead to from root. Without names, root need not be UnixFS.
+// OpenCAR resolves the entry that names lead to from root. The entry need not be UnixFS.
 func (s Source) OpenCAR(ctx context.Context, root cid.Cid, names []string, options CAROptions) (*CAR, error) {
 	c, id := &CAR{source: s, options: options, paths: pathChecker{check: s.CheckPath}}, root
 	pathLength, err := c.paths.checkNames(names)
@@ -89,8 +101,7 @@ func (s Source) OpenCAR(ctx context.Context, root cid.Cid, names []string, optio
 			c.blocks = append(c.blocks, carBlock{id: id, data: data})
 			return s.reserveBytes(len(data))
 		}
-		entry, err := recorder.Resolve(ctx, root, names...)
-		if id = entry.CID; err != nil {
+		if id, err = recorder.ResolveCID(ctx, root, names...); err != nil {
 			return nil, err
 		}
 		c.blocks = slices.DeleteFunc(c.blocks, func(block carBlock) bool { return block.id == id || !options.HasPathBlocks })
@@ -131,11 +142,14 @@ func (c *CAR) Write(ctx context.Context, destination io.Writer) (err error) {
 	}
 	switch c.options.Scope {
 	case ScopeAll:
-		err = c.writeAll(ctx, c.blocks[last], 0)
+		err = c.writeAll(ctx, c.blocks[last])
 	case ScopeEntity:
 		err = c.writeEntity(ctx, c.blocks[last])
 	default:
 		err = c.writeBlock(ctx, c.blocks[last])
+	}
+	for err == nil && len(c.frames) > 0 {
+		err = c.writeNextLink(ctx)
 	}
 	if err == nil {
 		err = c.queue.writeUntil(ctx, 0)
@@ -156,7 +170,7 @@ func (c *CAR) writeBlock(ctx context.Context, block carBlock) error {
 // listLinks returns the links of block, and the bytes that it has reserved for them.
 func (c *CAR) listLinks(block carBlock) (links []Link, reservedBytes int, err error) {
 	reservedBytes = estimateDecodedBytes(block.id, block.data)
-	if decoderByCodec[block.id.Type()] != nil {
+	if scannerByCodec[block.id.Type()] != nil {
 		reservedBytes = dataModelExpansion * len(block.data)
 	} else if block.id.Type() == cid.DagProtobuf && reservedBytes > 0 {
 		reservedBytes += len(block.data)
@@ -168,36 +182,46 @@ func (c *CAR) listLinks(block carBlock) (links []Link, reservedBytes int, err er
 	return links, reservedBytes, err
 }
 
-// writeBlockAndLinks queues block and the links that selectLinks returns. It passes each of those that is not raw to writeChild, with its index there.
-func (c *CAR) writeBlockAndLinks(
-	ctx context.Context, block carBlock, depth int, selectLinks func([]Link) []Link, writeChild func(int, carBlock) error,
-) error {
-	if depth > maxBlockDepth {
-		return fmt.Errorf("%w: block %s is more than %d links below the root", ErrInvalid, block.id, maxBlockDepth)
-	}
+// writeBlockAndLinks queues block, and leaves the links that selectLinks returns to writeNextLink. That passes each one that is not raw
+// to writeChild, with its index there.
+func (c *CAR) writeBlockAndLinks(ctx context.Context, block carBlock, selectLinks func([]Link) []Link, writeChild func(int, carBlock) error) error {
 	links, reservedBytes, err := c.listLinks(block)
-	defer c.source.releaseBytes(reservedBytes)
 	if err == nil {
 		err = c.queue.addBlock(ctx, block)
 	}
-	if err != nil {
+	if err == nil {
+		links = selectLinks(links)
+	}
+	if err != nil || len(links) == 0 {
+		c.source.releaseBytes(reservedBytes)
 		return err
 	}
-	links = selectLinks(links)
-	indexLength := c.paths.getIndexLength(block)
-	for index := 0; index < len(links) && err == nil; index++ {
-		child, name := carBlock{id: links[index].CID}, links[index].Name
-		switch child.pathLength, err = c.paths.checkName(block.pathLength, name[min(indexLength, len(name)):]); {
-		case err != nil || c.isRepeated(ctx, child.id):
-		case child.id.Type() == cid.Raw:
-			err = c.queue.addRawLink(ctx, links[index])
-		default:
-			if child.data, err = c.source.fetchBlock(ctx, child.id); err == nil {
-				err = writeChild(index, child)
-			}
-		}
+	c.frames = append(c.frames, carFrame{
+		links: links, writeChild: writeChild, pathLength: block.pathLength, indexLength: c.paths.getIndexLength(block), reservedBytes: reservedBytes,
+	})
+	return nil
+}
+
+// writeNextLink follows the next link of the last frame. It removes the frame before its last link, so a chain takes no memory for its depth.
+func (c *CAR) writeNextLink(ctx context.Context) (err error) {
+	last := len(c.frames) - 1
+	frame := c.frames[last]
+	if c.frames[last].nextIndex++; frame.nextIndex == len(frame.links)-1 {
+		c.frames = slices.Delete(c.frames, last, last+1)
+		defer c.source.releaseBytes(frame.reservedBytes)
 	}
-	return err
+	link := frame.links[frame.nextIndex]
+	child := carBlock{id: link.CID}
+	switch child.pathLength, err = c.paths.checkName(frame.pathLength, link.Name[min(frame.indexLength, len(link.Name)):]); {
+	case err != nil || c.isRepeated(ctx, child.id):
+		return err
+	case child.id.Type() == cid.Raw:
+		return c.queue.addRawLink(ctx, link)
+	}
+	if child.data, err = c.source.fetchBlock(ctx, child.id); err != nil {
+		return err
+	}
+	return frame.writeChild(frame.nextIndex, child)
 }
 
 // isRepeated reports whether the file needs nothing more at and below the block id. With another scope, it may need other children than before.
@@ -209,16 +233,16 @@ func (c *CAR) isRepeated(ctx context.Context, id cid.Cid) bool {
 	return isWritten || c.queue.isQueued[id]
 }
 
-func (c *CAR) writeAll(ctx context.Context, block carBlock, depth int) error {
-	return c.writeBlockAndLinks(ctx, block, depth,
-		func(links []Link) []Link { return links }, func(_ int, child carBlock) error { return c.writeAll(ctx, child, depth+1) })
+func (c *CAR) writeAll(ctx context.Context, block carBlock) error {
+	return c.writeBlockAndLinks(ctx, block,
+		func(links []Link) []Link { return links }, func(_ int, child carBlock) error { return c.writeAll(ctx, child) })
 }
 
 func (c *CAR) writeEntity(ctx context.Context, block carBlock) error {
 	switch metadata, err := decodeUnixFS(block.id, block.data); {
 	case err != nil:
 	case metadata.GetType() == unixfs.THAMTShard:
-		return c.writeShard(ctx, block, getShardIndexLength(metadata.GetFanout()), 0)
+		return c.writeShard(ctx, block, getShardIndexLength(metadata.GetFanout()))
 	case isFileType(metadata):
 		first, last, size := c.options.Range.First, c.options.Range.Last, int64(min(sumFileParts(metadata), math.MaxInt64))
 		if first < 0 {
@@ -227,24 +251,24 @@ func (c *CAR) writeEntity(ctx context.Context, block carBlock) error {
 		if last < 0 {
 			last += size
 		}
-		return c.writeFileRange(ctx, block, ByteRange{first, last}, 0)
+		return c.writeFileRange(ctx, block, ByteRange{first, last})
 	}
 	return c.writeBlock(ctx, block)
 }
 
 // writeShard follows the links whose name is only an index of indexLength digits. The others are entries.
-func (c *CAR) writeShard(ctx context.Context, block carBlock, indexLength, depth int) error {
-	return c.writeBlockAndLinks(ctx, block, depth,
+func (c *CAR) writeShard(ctx context.Context, block carBlock, indexLength int) error {
+	return c.writeBlockAndLinks(ctx, block,
 		func(links []Link) []Link {
 			return slices.DeleteFunc(links, func(link Link) bool { return len(link.Name) != indexLength })
 		},
-		func(_ int, child carBlock) error { return c.writeShard(ctx, child, indexLength, depth+1) })
+		func(_ int, child carBlock) error { return c.writeShard(ctx, child, indexLength) })
 }
 
 // writeFileRange writes block, and the blocks below it that have bytes of the range selected, whose offsets are relative to block.
-func (c *CAR) writeFileRange(ctx context.Context, block carBlock, selected ByteRange, depth int) error {
+func (c *CAR) writeFileRange(ctx context.Context, block carBlock, selected ByteRange) error {
 	var offsets []int64
-	return c.writeBlockAndLinks(ctx, block, depth, func(links []Link) (overlapping []Link) {
+	return c.writeBlockAndLinks(ctx, block, func(links []Link) (overlapping []Link) {
 		metadata, _ := decodeUnixFS(block.id, block.data) // Any other block has no children in the file.
 		offset := int64(len(metadata.GetData()))
 		for index, size := range metadata.GetBlocksizes() {
@@ -256,6 +280,6 @@ func (c *CAR) writeFileRange(ctx context.Context, block carBlock, selected ByteR
 		}
 		return overlapping
 	}, func(index int, child carBlock) error {
-		return c.writeFileRange(ctx, child, ByteRange{selected.First - offsets[index], selected.Last - offsets[index]}, depth+1)
+		return c.writeFileRange(ctx, child, ByteRange{selected.First - offsets[index], selected.Last - offsets[index]})
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ipfs/boxo/ipld/merkledag"
 	"github.com/ipfs/boxo/ipld/unixfs"
 	unixfsio "github.com/ipfs/boxo/ipld/unixfs/io"
 	"github.com/ipfs/go-cid"
@@ -61,35 +60,55 @@ func Resolve(ctx context.Context, fetch Fetch, root cid.Cid, names ...string) (E
 
 // Resolve returns the entry that names lead to from root. It does not follow symbolic links.
 func (s Source) Resolve(ctx context.Context, root cid.Cid, names ...string) (Entry, error) {
+	node, err := s.resolveNode(ctx, root, names)
+	if err != nil {
+		return Entry{}, err
+	}
+	return newEntry(s, node)
+}
+
+// ResolveCID is Resolve for a last block that need not be UnixFS.
+func (s Source) ResolveCID(ctx context.Context, root cid.Cid, names ...string) (cid.Cid, error) {
+	node, err := s.resolveNode(ctx, root, names)
+	if err != nil {
+		return cid.Undef, err
+	}
+	return node.Cid(), nil
+}
+
+func (s Source) resolveNode(ctx context.Context, root cid.Cid, names []string) (ipld.Node, error) {
 	if len(names) > maxDepth {
-		return Entry{}, fmt.Errorf("%w: path has %d names, the limit is %d", ErrInvalid, len(names), maxDepth)
+		return nil, fmt.Errorf("%w: path has %d names, the limit is %d", ErrInvalid, len(names), maxDepth)
 	}
 	service := newBlockReader(s, maxBufferedBytes)
 	defer service.releaseDecoded(math.MaxInt)
 	node, err := service.Get(ctx, root)
 	if err != nil {
-		return Entry{}, err
+		return nil, err
 	}
 	for _, name := range names {
 		parent := node.Cid()
+		if _, err := newEntry(s, node); err != nil { // Another format may have the name, so it is not absent.
+			return nil, err
+		}
 		service.allowance.Store(maxBufferedBytes)
 		directory, err := unixfsio.NewDirectoryFromNode(service, node)
 		if err == nil {
 			node, err = directory.Find(ctx, name)
 		}
 		if errors.Is(err, os.ErrNotExist) || errors.Is(err, unixfsio.ErrNotADir) {
-			return Entry{}, fmt.Errorf("%w: %q in %s", ErrNoEntry, name, parent)
+			return nil, fmt.Errorf("%w: %q in %s", ErrNoEntry, name, parent)
 		} else if err != nil {
-			return Entry{}, err
+			return nil, err
 		}
 	}
-	return newEntry(s, node)
+	return node, nil
 }
 
 func newEntry(source Source, node ipld.Node) (Entry, error) {
 	entry := Entry{CID: node.Cid(), node: node, source: source}
-	if raw, isRaw := node.(*merkledag.RawNode); isRaw {
-		entry.Size = int64(len(raw.RawData()))
+	if entry.CID.Type() == cid.Raw {
+		entry.Size = int64(len(node.RawData()))
 		return entry, nil
 	}
 	metadata, err := decodeUnixFS(entry.CID, node.RawData())

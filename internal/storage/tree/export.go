@@ -121,15 +121,15 @@ func (x *exporter) reportError(err error) {
 func (x *exporter) writeEntry(ctx context.Context, entry Entry, name string, depth int) error {
 	switch {
 	case depth > maxDepth:
-		return newDepthError(entry.CID)
+		return x.onFailure.handleEntryError(name, newDepthError(entry.CID))
 	case entry.Kind == KindFile:
 		return x.onFailure.handleEntryError(name, x.writeFile(ctx, entry, name))
 	case entry.Kind == KindSymlink:
-		return wrapEntryError(name, x.writeSymlink(entry, name))
+		return x.onFailure.handleEntryError(name, x.writeSymlink(entry, name))
 	}
 	isNew, err := x.createDirectory(name)
 	if err != nil {
-		return wrapEntryError(name, err)
+		return x.onFailure.handleEntryError(name, err)
 	}
 	links, err := entry.ListLinks(ctx, maxDirectoryBytes)
 	if err != nil {
@@ -176,13 +176,19 @@ func (x *exporter) startChild(ctx context.Context, link Link, name string, isAbs
 		if err := x.smallSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		x.start(func() error {
-			defer x.smallSlots.Release(1)
-			if x.writeSmallFile(ctx, link, name, isAbsent) || x.unbatchedSlots.Acquire(ctx, 1) != nil {
+		writeUnbatched := func() error {
+			if x.unbatchedSlots.Acquire(ctx, 1) != nil {
 				return nil
 			}
 			defer x.unbatchedSlots.Release(1)
 			return writeChild()
+		}
+		x.start(func() error {
+			defer x.smallSlots.Release(1)
+			if x.writeSmallFile(ctx, link, name, isAbsent, writeUnbatched) {
+				return nil
+			}
+			return writeUnbatched()
 		})
 		return nil
 	}
@@ -197,8 +203,8 @@ func (x *exporter) startChild(ctx context.Context, link Link, name string, isAbs
 	return nil
 }
 
-// writeSmallFile returns false if the file needs writeFile, which also reports why.
-func (x *exporter) writeSmallFile(ctx context.Context, link Link, name string, isAbsent bool) bool {
+// writeSmallFile returns false if the file needs writeUnbatched, which also reports why. After a conflict, it calls that itself, possibly later.
+func (x *exporter) writeSmallFile(ctx context.Context, link Link, name string, isAbsent bool, writeUnbatched func() error) bool {
 	if !isAbsent {
 		if info, err := x.output.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
 			return err == nil && x.matchSmallFile(ctx, link, name, info)
@@ -207,7 +213,13 @@ func (x *exporter) writeSmallFile(ctx context.Context, link Link, name string, i
 	data, isFetched := x.source.fetchSmall(ctx, link.CID)
 	if isFetched {
 		_, _ = x.progress.Write(data)
-		x.output.CreateSmall(name, data, func(err error) { x.reportError(wrapEntryError(name, err)) })
+		x.output.CreateSmall(name, data, func(err error) {
+			if !outputfile.IsConflict(err) {
+				x.reportError(x.onFailure.handleEntryError(name, err))
+			} else if info, err := x.output.Lstat(name); err != nil || !x.matchSmallFile(ctx, link, name, info) {
+				x.reportError(writeUnbatched())
+			}
+		})
 	}
 	return isFetched
 }
@@ -244,12 +256,7 @@ func (x *exporter) checkExistingFile(name string, info fs.FileInfo, measureMatch
 
 func (x *exporter) writeFile(ctx context.Context, entry Entry, name string) error {
 	measureMatch := func(local io.Reader) (int64, error) { return entry.measureMatchingPrefix(ctx, local) }
-	if info, err := x.output.Root.Lstat(name); err == nil && info.Size() != entry.Size {
-		return outputfile.ErrOtherContent
-	} else if err == nil {
-		return x.checkExistingFile(name, info, measureMatch)
-	}
-	return x.output.CreateResumable(name, func(file *os.File) error {
+	err := x.output.CreateResumable(name, func(file *os.File) error {
 		offset, err := truncateToMatch(file, measureMatch)
 		if err != nil {
 			return err
@@ -257,6 +264,17 @@ func (x *exporter) writeFile(ctx context.Context, entry Entry, name string) erro
 		x.presentBytes.Add(offset)
 		return entry.copyFrom(ctx, offset, io.MultiWriter(file, x.progress))
 	}, isFetchFailure)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// An earlier export has written the file, or a concurrent one.
+	info, err := x.output.Root.Lstat(name)
+	if err != nil {
+		return err
+	} else if info.Size() != entry.Size {
+		return outputfile.ErrOtherContent
+	}
+	return x.checkExistingFile(name, info, measureMatch)
 }
 
 // truncateToMatch keeps the bytes of file that measureMatch accepts, and seeks to their end.

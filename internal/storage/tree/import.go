@@ -160,7 +160,7 @@ func (i Importer) importDirectory(ctx context.Context, service *blockService, en
 		case entry.err != nil:
 			return nil, entry.err
 		case entry.DirEntry == nil:
-			return buildDirectory(ctx, service, links)
+			return buildDirectory(ctx, service, links, maxDirectoryBytes)
 		case !entry.IsDir() && i.SkipFile != nil && i.SkipFile(entry.path, entry.DirEntry):
 			continue
 		}
@@ -177,7 +177,8 @@ func (i Importer) importDirectory(ctx context.Context, service *blockService, en
 }
 
 // buildDirectory stores the blocks of a directory with links. boxo's Directory gives the same ones, but searches all links at each addition.
-func buildDirectory(ctx context.Context, service *blockService, links []*ipld.Link) (ipld.Node, error) {
+// It fails if ListLinks would with maxBytes.
+func buildDirectory(ctx context.Context, service *blockService, links []*ipld.Link, maxBytes int64) (ipld.Node, error) {
 	linkBytes := 0
 	for _, link := range links {
 		linkBytes += len(link.Name) + link.Cid.ByteLen()
@@ -189,7 +190,13 @@ func buildDirectory(ctx context.Context, service *blockService, links []*ipld.Li
 		}
 		return node, service.Add(ctx, node)
 	}
-	shard, err := hamt.NewShard(service, shardLinkCount)
+	var shardBytes int64
+	shard, err := hamt.NewShard(&blockService{store: func(id cid.Cid, block record.Record) error {
+		if shardBytes += getBlockCost(len(block.Data)); shardBytes > maxBytes {
+			return fmt.Errorf("the index of a directory with %d entries exceeds the limit of %d bytes; divide it into subdirectories", len(links), maxBytes)
+		}
+		return service.store(id, block)
+	}}, shardLinkCount)
 	if err != nil {
 		return nil, err
 	}

@@ -4,18 +4,10 @@ import (
 	"fmt"
 
 	"github.com/ipfs/go-cid"
-	ipldprime "github.com/ipld/go-ipld-prime"
-	"github.com/ipld/go-ipld-prime/codec"
-	"github.com/ipld/go-ipld-prime/codec/dagcbor"
-	"github.com/ipld/go-ipld-prime/codec/dagjson"
-	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
-	"github.com/ipld/go-ipld-prime/traversal"
 )
 
 // The multicodec codes of JSON and CBOR without links.
 const plainJSONCodec, plainCBORCodec = 0x0200, 0x51
-
-var decoderByCodec = map[uint64]codec.Decoder{cid.DagCBOR: dagcbor.Decode, cid.DagJSON: dagjson.Decode}
 
 // ListChildren returns the CIDs of the records that the block id with the hash-verified content data links to, in order.
 // A block that its CID contains is no record, and stands for its own children.
@@ -37,12 +29,12 @@ func appendChildren(children []cid.Cid, id cid.Cid, data []byte) ([]cid.Cid, err
 
 // decodeLinks returns the links of the block id, which need not be UnixFS, in the order of its encoding.
 func decodeLinks(id cid.Cid, data []byte) (links []Link, err error) {
-	switch decoder := decoderByCodec[id.Type()]; {
+	switch scan := scannerByCodec[id.Type()]; {
 	case id.Type() == cid.Raw || id.Type() == plainJSONCodec || id.Type() == plainCBORCodec:
 	case id.Type() == cid.DagProtobuf:
 		links, err = decodeProtobufLinks(id, data)
-	case decoder != nil:
-		links, err = decodeDataModelLinks(decoder, data)
+	case scan != nil:
+		links, err = decodeDataModelLinks(scan, data)
 	default:
 		err = fmt.Errorf("codec is %#x, expected raw, dag-pb, dag-cbor or dag-json", id.Type())
 	}
@@ -61,18 +53,4 @@ func decodeProtobufLinks(id cid.Cid, data []byte) (links []Link, err error) {
 		links = append(links, Link{Name: link.Name, CID: link.Cid, Size: link.Size})
 	}
 	return links, nil
-}
-
-func decodeDataModelLinks(decoder codec.Decoder, data []byte) (links []Link, err error) {
-	node, err := ipldprime.Decode(data, decoder)
-	if err != nil {
-		return nil, err
-	}
-	selected, err := traversal.SelectLinks(node)
-	for _, link := range selected {
-		if target, isCID := link.(cidlink.Link); isCID {
-			links = append(links, Link{CID: target.Cid})
-		}
-	}
-	return links, err
 }

@@ -128,7 +128,7 @@ func (p *prefetcher) listChildren(parent *prefetchedBlock, data []byte) (childre
 			children = append(children, &prefetchedBlock{key: key, codec: id.Type(), order: string(order), isLast: !p.isRecursive && !leadsToShard})
 		}
 	}
-	switch decoder := decoderByCodec[parent.codec]; {
+	switch decoder := scannerByCodec[parent.codec]; {
 	case parent.isLast || len(parent.order) > orderIndexBytes*maxBlockDepth:
 	case parent.codec == cid.DagProtobuf:
 		metadata, err := unmarshalUnixFS(data)

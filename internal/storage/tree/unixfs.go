@@ -19,8 +19,8 @@ var errSurplusBlockSizes = errors.New("it has more blocksizes than links")
 // checkBlockSizeCount fails if the dag-pb block declares more sizes than it has links. It allocates nothing,
 // whereas the decoder takes up to 40 bytes for each packed size of 1 byte.
 func checkBlockSizeCount(block []byte) error {
-	sizeCount, linkCount := 0, 0
-	for remainder := findProtobufData(block); ; {
+	sizeCount, linkCount, data := 0, 0, findProtobufData(block)
+	for remainder := data; ; {
 		number, fieldType, length := protowire.ConsumeField(remainder)
 		if length < 0 {
 			break
@@ -30,7 +30,7 @@ func checkBlockSizeCount(block []byte) error {
 		}
 		remainder = remainder[length:]
 	}
-	for packed := range iterateProtobufFields(findProtobufData(block), blockSizesFieldNumber) {
+	for packed := range iterateProtobufFields(data, blockSizesFieldNumber) {
 		for _, value := range packed {
 			if value < 0x80 { // The last byte of a varint.
 				sizeCount++
@@ -38,7 +38,9 @@ func checkBlockSizeCount(block []byte) error {
 		}
 	}
 	for range iterateProtobufFields(block, linksFieldNumber) {
-		linkCount++
+		if linkCount++; linkCount >= sizeCount {
+			break
+		}
 	}
 	if sizeCount > linkCount {
 		return fmt.Errorf("%w: %d and %d", errSurplusBlockSizes, sizeCount, linkCount)
