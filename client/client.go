@@ -88,6 +88,11 @@ func WithMaxConnections(connectionCount int) Option {
 	return func(c *Client) { c.defaultTransport.MaxConnsPerHost = connectionCount }
 }
 
+// WithTransportWrapper makes the default HTTP client send its requests through what wrap returns for its transport.
+func WithTransportWrapper(wrap func(*http.Transport) http.RoundTripper) Option {
+	return func(c *Client) { c.httpClient.Transport = wrap(c.defaultTransport) }
+}
+
 // WithHTTPClient replaces the default HTTP client.
 func WithHTTPClient(httpClient *http.Client) Option {
 	return func(c *Client) { c.httpClient = httpClient }

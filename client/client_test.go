@@ -46,7 +46,7 @@ func expectError(t *testing.T, call string, actual, expected error) {
 
 func TestRecords(t *testing.T) {
 	node := fakenode.New()
-	c, ctx := startClient(t, gateway.New(gateway.Config{Node: node})), t.Context()
+	c, ctx := startClient(t, gateway.New(gateway.Config{Node: node, TrustsLocalUsers: true})), t.Context()
 	for _, data := range [][]byte{nil, []byte("record"), make([]byte, client.MaxRecordSize)} {
 		if key := must(c.Put(ctx, data)).Key; !bytes.Equal(must(c.Get(ctx, key)), data) {
 			t.Errorf("Get returned other bytes than the %d that Put stored", len(data))
@@ -227,7 +227,7 @@ func TestConnectionsAreReused(t *testing.T) {
 	node.BeforeRead = func(client.Key) error { barrier.Load().Done(); barrier.Load().Wait(); return nil }
 	storedKey := node.Store(make([]byte, 4096), 7)
 	var connectionCount atomic.Int64
-	server := httptest.NewUnstartedServer(gateway.New(gateway.Config{Node: node}))
+	server := httptest.NewUnstartedServer(gateway.New(gateway.Config{Node: node, TrustsLocalUsers: true}))
 	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			connectionCount.Add(1)
@@ -269,7 +269,7 @@ func TestNewRejectsInvalidURLs(t *testing.T) {
 }
 
 func Example() {
-	server := httptest.NewServer(gateway.New(gateway.Config{Node: fakenode.New()}))
+	server := httptest.NewServer(gateway.New(gateway.Config{Node: fakenode.New(), TrustsLocalUsers: true}))
 	defer server.Close()
 
 	c, err := client.New(server.URL, client.WithRetries(5))

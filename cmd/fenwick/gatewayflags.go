@@ -30,7 +30,7 @@ type gatewayFlags struct {
 func addGatewayFlags(command *cobra.Command) *gatewayFlags {
 	flags := &gatewayFlags{}
 	command.Flags().StringVar(&flags.url, "gateway", "", "`URL` of a node's gateway (default $FENWICK_GATEWAY)")
-	command.Flags().StringVar(&flags.token, "token", "", "the gateway's token, if it has one (default $FENWICK_TOKEN)")
+	command.Flags().StringVar(&flags.token, "token", "", "the gateway's token (default $FENWICK_TOKEN, or else that of your node on this machine)")
 	command.Flags().IntVar(&flags.retryCount, "retries", 5, "retries of a request after a temporary failure")
 	return flags
 }
@@ -62,8 +62,11 @@ func (f *gatewayFlags) newClient() (*client.Client, error) {
 	if url == "" {
 		return nil, errors.New("no gateway given: pass --gateway URL or set FENWICK_GATEWAY")
 	}
-	token := strings.TrimSpace(cmp.Or(f.token, os.Getenv("FENWICK_TOKEN")))
-	return client.New(url, append(f.listRetryOptions(), client.WithToken(token), client.WithMaxConnections(archive.GetMaxConnectionCount()))...)
+	authorization := operator.WithLocalToken(url, f.dataDirectory)
+	if token := strings.TrimSpace(cmp.Or(f.token, os.Getenv("FENWICK_TOKEN"))); token != "" {
+		authorization = client.WithToken(token)
+	}
+	return client.New(url, append(f.listRetryOptions(), authorization, client.WithMaxConnections(archive.GetMaxConnectionCount()))...)
 }
 
 // listRetryOptions lets a refused request wait for as long as the command's others succeed, which ends with the command's work.

@@ -49,7 +49,7 @@ func newTokenCreateCommand() *cobra.Command {
 		Use:   "create --data-dir DIR NAME [--quota SIZE [--period DURATION]]",
 		Short: "Create a token and print its secret, which is shown only once",
 		Long: `Create a token that may upload, check and get receipts, and print its secret, which is shown only once.
-It works at once. From the first token on, the gateway requires one for every write, on loopback too.`,
+It works at once, and ends the exemption of gateway.trust_local_users.`,
 		Example: "  fenwick token create --data-dir DIR town-hall --quota 10GB --period 24h",
 		Args:    cobra.ExactArgs(1),
 	}

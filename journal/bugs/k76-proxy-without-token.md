@@ -24,6 +24,6 @@ One `sock_diag` lookup per write takes 8 µs. A closed socket reports user 0, an
 That alone did not repair `bench --binary`, because they also reject version 3 of the network file. So that binary now creates the devnet itself.
 
 **What remains.** A tunnel, or an unmarked proxy, that runs as the node's user, such as `ssh -R` beside a node that was started by hand. Its requests and its socket equal those of the scripts above, so only a mandatory token ends that.
-`TestProxyOfAnotherUserNeedsAToken` covers the fix, and `TestKnownBugTunnelOfTheNodesUserIsALocalClient` the rest.
+[A later fix](writes-through-a-tunnel.md) replaced this one, and requires a token.
 
 **A later review** found no further option. The remote client chooses every byte that a tunnel forwards, `Host` included. The name of the socket's program would only list known tunnels, and a tunnel can be the same interpreter as a script.

@@ -21,7 +21,7 @@ import (
 
 // startFakeGateway returns the URL of a gateway of node.
 func startFakeGateway(t *testing.T, node *fakenode.Node) string {
-	server := httptest.NewServer(gateway.New(gateway.Config{Node: node}))
+	server := httptest.NewServer(gateway.New(gateway.Config{Node: node, TrustsLocalUsers: true}))
 	t.Cleanup(server.Close)
 	return server.URL
 }

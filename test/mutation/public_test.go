@@ -32,11 +32,14 @@ func init() {
 		{"a default nginx is a client on loopback", detectInGateway("TestHTTP10IsNoLoopbackClient"), []edit{
 			{"server/gateway/access.go", "!r.ProtoAtLeast(1, 1) || ", ""},
 		}},
-		{"another user's proxy writes without a token", detectInGateway("TestProxyOfAnotherUserNeedsAToken"), []edit{
-			{"server/gateway/access.go", "userID != p.userID", "userID < 0"},
+		{"a tunnel writes without a token", detectInGateway("TestTunnelNeedsAToken"), []edit{
+			{"server/gateway/access.go", "!p.trustsLocalUsers && ", "false && "},
 		}},
-		{"a closed socket belongs to root", detectByTest("platform/sockowner", "TestFindUserID"), []edit{
-			{"platform/sockowner/sockowner_linux.go", "found.Inode == 0 || ", ""},
+		{"any listener gets the node's token", detectByTest("cli/operator", "TestOtherListenerGetsNoToken"), []edit{
+			{"cli/operator/localtoken.go", "if !hmac.Equal(", "if false && !hmac.Equal("},
+		}},
+		{"a proof holds for every connection", detectByTest("cli/operator", "TestOtherListenerGetsNoToken"), []edit{
+			{"server/tokens/proof.go", "challenge, clientAddress, serverAddress)\n", "challenge, \"\", \"\")\n"},
 		}},
 		{"a missing list of tokens opens the gateway", detectInGateway("TestNamedToken"), []edit{
 			{"server/tokens/registry.go", "r.loadedFile != nil, nil", "false, nil"},

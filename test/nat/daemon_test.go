@@ -21,6 +21,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/server/daemon"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 // A whole node is the test binary in the role of daemonVariable, so that it treats the topology's addresses as public.
@@ -57,7 +58,7 @@ func runDaemon(dataDirectory string) error {
 		decoder, encoder := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 		fmt.Println("{}")
 		for request := (gatewayRequest{}); decoder.Decode(&request) == nil; request = (gatewayRequest{}) {
-			_ = encoder.Encode(request.send())
+			_ = encoder.Encode(request.send(dataDirectory))
 		}
 	}()
 	options := daemon.Options{DataDirectory: dataDirectory, LogOutput: logFile}
@@ -68,12 +69,14 @@ func runDaemon(dataDirectory string) error {
 	return daemon.Run(ctx, options)
 }
 
-func (r gatewayRequest) send() gatewayReply {
+func (r gatewayRequest) send(dataDirectory string) gatewayReply {
 	method := http.MethodGet
 	if r.Body != nil {
 		method = http.MethodPost
 	}
 	request, _ := http.NewRequest(method, defaultGatewayURL+r.Path, bytes.NewReader(r.Body))
+	token, _ := datadir.ReadAdminToken(dataDirectory) // A node that is starting has none yet.
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return gatewayReply{Body: []byte(err.Error())}

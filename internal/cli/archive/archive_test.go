@@ -46,7 +46,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Chdir(t.TempDir())
 	node := fakenode.New()
-	server := httptest.NewServer(gateway.New(gateway.Config{Node: node}))
+	server := httptest.NewServer(gateway.New(gateway.Config{Node: node, TrustsLocalUsers: true}))
 	t.Cleanup(server.Close)
 	return &fixture{node: node, gateway: must(client.New(server.URL))}
 }

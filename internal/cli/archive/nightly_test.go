@@ -36,7 +36,7 @@ func generateContent(size int) string {
 // countRequests replaces the fixture's client by one whose requests it counts, by method and route. It refuses those with a path in refusedPaths.
 func (f *fixture) countRequests(t *testing.T, refusedPaths ...string) func(route string) int {
 	var mutex sync.Mutex
-	counts, handler := map[string]int{}, gateway.New(gateway.Config{Node: f.node})
+	counts, handler := map[string]int{}, gateway.New(gateway.Config{Node: f.node, TrustsLocalUsers: true})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mutex.Lock()
 		counts[r.Method+" "+strings.Split(r.URL.Path, "/")[2]]++

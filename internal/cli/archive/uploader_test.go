@@ -22,7 +22,7 @@ func TestPutAtAQuotaReportsEverySavedFile(t *testing.T) {
 		writeFile(fmt.Sprint("input/", index), fmt.Sprint(index, generateContent(maxCombinedRecordSize)))
 	}
 	var requestCount atomic.Int64
-	handler, refused := gateway.New(gateway.Config{Node: f.node}), make(chan struct{})
+	handler, refused := gateway.New(gateway.Config{Node: f.node, TrustsLocalUsers: true}), make(chan struct{})
 	reportRefusal := sync.OnceFunc(func() { close(refused) })
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut && requestCount.Add(1) > acceptedCount {
@@ -50,7 +50,7 @@ func TestPutAtAQuotaReportsEverySavedFile(t *testing.T) {
 func TestPutContinuesAfterAnyFailureOfOneFile(t *testing.T) {
 	for _, status := range []int{408, 413, 429, 500, 502} {
 		f := newFixture(t)
-		expected, handler := writeNumberedFiles(20), gateway.New(gateway.Config{Node: f.node})
+		expected, handler := writeNumberedFiles(20), gateway.New(gateway.Config{Node: f.node, TrustsLocalUsers: true})
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.HasSuffix(r.URL.Path, record.ComputeKey([]byte("input/0000")).String()) || !strings.HasPrefix(r.URL.Path, "/v1/records/") {
 				w.WriteHeader(status)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"path/filepath"
 
@@ -45,7 +46,7 @@ func CheckGatewayOwner(ctx context.Context, gateway statusSource, dataDirectory 
 }
 
 // NewAdminClient returns a client of the node in dataDirectory, with its administration token.
-// The token goes only to the address in that node's own configuration.
+// The token goes only to the address in that node's own configuration, and only if the listener there proves that it has it.
 func NewAdminClient(dataDirectory string, options ...client.Option) (*client.Client, error) {
 	gatewayURL, err := ReadGatewayURL(dataDirectory)
 	if err != nil {
@@ -55,13 +56,14 @@ func NewAdminClient(dataDirectory string, options ...client.Option) (*client.Cli
 	if err != nil {
 		return nil, err
 	}
-	return client.New(gatewayURL.String(), append(options, client.WithToken(token))...)
+	addToken := client.WithTransportWrapper(func(base *http.Transport) http.RoundTripper { return newTokenTransport(base, token) })
+	return client.New(gatewayURL.String(), append(options, addToken)...)
 }
 
 // FindDataDirectory returns the data directory on this machine of the node behind gateway.
 func FindDataDirectory(ctx context.Context, gateway *client.Client) (string, error) {
 	requested, err := url.Parse(gateway.URL())
-	if err != nil || !datadir.IsLoopback(requested.Host) {
+	if err != nil || requested.Scheme != "http" || !datadir.IsLoopback(requested.Host) {
 		return "", errors.New("the gateway's URL is not a loopback address with a port")
 	}
 	path, err := gateway.GetDataDirectory(ctx)

@@ -120,6 +120,8 @@ type entry struct {
 	Bootstrap    []string               `json:"bootstrap,omitempty"`
 	// AllowsCachedProofs is true if the node's filesystem may answer reads from a cache.
 	AllowsCachedProofs bool `json:"allows_cached_proofs,omitempty"`
+	// HasTrustSetting is true if the node's first configuration had gateway.trust_local_users, so that its absence is an edit.
+	HasTrustSetting bool `json:"has_trust_setting,omitempty"`
 	// IsSpare is true for an admitted node that Add has yet to start.
 	IsSpare bool `json:"is_spare,omitempty"`
 }

@@ -159,7 +159,7 @@ func (c *Cluster) requestLeave(ctx context.Context, names []string, shouldFollow
 	var group errgroup.Group
 	for _, node := range nodes {
 		group.Go(func() error {
-			connection, err := operator.NewAdminClient(node.DataDirectory)
+			connection, err := c.newAdminClient(node.Name)
 			if err != nil {
 				return err
 			}

@@ -92,6 +92,9 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry, flags ...string)
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
 		}
+		if err := c.addTrustSetting(node); err != nil {
+			return fmt.Errorf("configure %s: %w", node.Name, err)
+		}
 		if err := c.spawnNode(node, flags, environment, timerSlack, isNiced); err != nil {
 			return fmt.Errorf("start %s: %w", node.Name, err)
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -71,7 +70,7 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 	}
 	hasCachedReads := !state.IsDistributed && datadir.CheckDeviceReads(c.getPath()) != nil
 	return runParallel(drafts, func(node draft) error {
-		node.AllowsCachedProofs = hasCachedReads
+		node.AllowsCachedProofs, node.HasTrustSetting = hasCachedReads, supportsTrustSetting(node.Binary)
 		if err := datadir.Create(c.getPath(node.Name), node.key, state.buildConfig(node.entry), node.Tuning); err != nil {
 			return err
 		}
@@ -100,8 +99,6 @@ func (c *Cluster) installNetworkFile(node *entry) error {
 }
 
 func (m *manifest) buildConfig(node *entry) datadir.Config {
-	// Another binary may be a release that rejects trust_local_users. On Linux, the devnet's own user writes without it.
-	trustsLocalUsers := node.Binary == "" || runtime.GOOS != "linux"
 	return datadir.Config{
 		Capacity: datadir.Size(node.CapacityBytes),
 		Peers: datadir.PeersConfig{
@@ -110,7 +107,7 @@ func (m *manifest) buildConfig(node *entry) datadir.Config {
 			Bootstrap:      node.Bootstrap,
 			MaxConnections: node.MaxConnections,
 		},
-		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: trustsLocalUsers},
+		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: supportsTrustSetting(node.Binary)},
 		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile, AllowCachedProofs: node.AllowsCachedProofs},
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
-	"github.com/fenwick-commons/fenwick/internal/cli/operator"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 )
@@ -29,7 +28,7 @@ func (c *Cluster) delegateRegistrar(publicKey identity.PublicKey) (*identity.Net
 
 // CreateInvitation returns an invitation of the cluster's registrar, which must run on this machine.
 func (c *Cluster) CreateInvitation(ctx context.Context, lifetime time.Duration, grant identity.Grant) (api.Invitation, error) {
-	connection, err := operator.NewAdminClient(c.getPath(registrarName))
+	connection, err := c.newAdminClient(registrarName)
 	if err != nil {
 		return api.Invitation{}, err
 	}

@@ -119,7 +119,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	})
 	if err := errors.Join(pathErr, tokenErr); err != nil { // A node with a full or failed disk must still start.
-		logger.Warn("cannot load the administration token, so the node refuses to leave until it is restarted", "error", err)
+		logger.Warn("cannot load the administration token, so the node refuses to leave, and writes without another token, until it is restarted", "error", err)
 	}
 	gatewayConfig.Node, gatewayConfig.Network, gatewayConfig.AdminToken = running, running, adminToken
 	gatewayConfig.DataDirectory, gatewayConfig.PruneLogDirectory = absolutePath, directory.GetPath(datadir.PruneLogDirectory)

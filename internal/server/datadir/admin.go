@@ -11,7 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 )
 
-// AdminTokenFile holds the credential that makes a node leave. Only the node's owner can read it.
+// AdminTokenFile holds the credential with which local commands write, and make a node leave. Only the node's owner can read it.
 const AdminTokenFile = "admin.token"
 
 // ReadAdminToken returns the administration token of the data directory at path.

@@ -8,12 +8,10 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
-	"github.com/fenwick-commons/fenwick/internal/platform/sockowner"
 	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 )
 
@@ -42,8 +40,7 @@ type accessPolicy struct {
 	// isExposed is true if the configuration exposes the gateway: by its listen address, or by a token for use behind a proxy.
 	isExposed   bool
 	crossOrigin *http.CrossOriginProtection
-	// userID is the node's user. Unless trustsLocalUsers is set, no other one writes without a token.
-	userID           int
+	// Unless trustsLocalUsers is set, no client writes without a token: nothing in a request distinguishes a tunnel from a local client.
 	trustsLocalUsers bool
 }
 
@@ -54,7 +51,8 @@ func newAccessPolicy(config Config) accessPolicy {
 		tokens:      config.Tokens,
 		isExposed:   config.Token != "" || config.ListenAddress != "" && !isLoopback(config.ListenAddress),
 		crossOrigin: http.NewCrossOriginProtection(),
-		userID:      os.Geteuid(), trustsLocalUsers: config.TrustsLocalUsers,
+
+		trustsLocalUsers: config.TrustsLocalUsers,
 	}
 }
 
@@ -106,43 +104,39 @@ func (p *accessPolicy) identifyWriter(r *http.Request) (caller, error) {
 	if hasToken(r, p.adminToken) || hasToken(r, p.token) {
 		return caller{}, nil
 	}
-	token, hasNamedTokens, err := p.tokens.FindToken(getBearerToken(r))
+	// Only the node's own process can call ServeHTTP without a connection.
+	needsToken := p.token != "" || !p.trustsLocalUsers && r.Context().Value(http.LocalAddrContextKey) != nil
+	secret := getBearerToken(r)
+	if needsToken && secret == "" {
+		return caller{}, errNoToken
+	}
+	token, hasNamedTokens, err := p.tokens.FindToken(secret)
 	switch {
 	case err != nil:
 		return caller{}, fmt.Errorf("read the gateway's tokens: %w", err)
 	case token != nil:
 		return caller{token: token}, nil
-	case hasNamedTokens || p.token != "":
-		return caller{}, newError(schema.CodeUnauthorized,
-			"missing, wrong or revoked token: send \"Authorization: Bearer TOKEN\", or set FENWICK_TOKEN for the CLI")
+	case hasNamedTokens || needsToken:
+		return caller{}, errNoToken
 	case isForwarded(r):
 		return caller{}, newError(schema.CodeForbidden,
 			"%s through a proxy or over HTTP/1.0 needs a token, and this gateway has none: see \"fenwick token create\"", r.Method)
 	case !isLoopback(r.RemoteAddr):
 		return caller{}, newError(schema.CodeForbidden, "%s from %s needs a token, and this gateway has none configured", r.Method, r.RemoteAddr)
 	}
-	if err := p.checkClientUser(r); err != nil {
-		return caller{}, newError(schema.CodeForbidden, "%s needs a token unless it is from the node's user, %d, but %v: see \"fenwick token create\"", r.Method, p.userID, err)
-	}
 	return caller{}, checkHost(r)
 }
 
-// checkClientUser returns an error unless the node's user, who can read admin.token anyway, owns the client's socket.
-// Nothing in a request distinguishes a tunnel from a local client.
-func (p *accessPolicy) checkClientUser(r *http.Request) error {
-	serverAddress, hasSocket := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	if p.trustsLocalUsers || !hasSocket { // Only the node's own process can call ServeHTTP without a connection.
-		return nil
+var errNoToken = newError(schema.CodeUnauthorized, "missing, wrong or revoked token: send \"Authorization: Bearer TOKEN\", or set FENWICK_TOKEN for the CLI; "+
+	"the operator has one in the file admin.token of the node's data directory, and makes others with \"fenwick token create\"")
+
+// addProof answers the challenge of a client on this machine, which sends the administration token only to a listener that has it.
+func (p *accessPolicy) addProof(w http.ResponseWriter, r *http.Request) {
+	challenge := r.Header.Get(tokens.ChallengeHeader)
+	server, hasSocket := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	if challenge != "" && p.adminToken != "" && hasSocket && (isLoopback(r.RemoteAddr) || stripPort(r.RemoteAddr) == stripPort(server.String())) {
+		w.Header().Set(tokens.ProofHeader, tokens.ComputeProof(p.adminToken, challenge, r.RemoteAddr, server.String()))
 	}
-	client, _ := netip.ParseAddrPort(r.RemoteAddr) // An invalid address matches no socket.
-	server, _ := netip.ParseAddrPort(serverAddress.String())
-	userID, err := sockowner.FindUserID(client, server)
-	if err != nil {
-		return fmt.Errorf("the client's user is unknown (%w)", err)
-	} else if userID != p.userID {
-		return fmt.Errorf("the client's user is %d", userID)
-	}
-	return nil
 }
 
 var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}

@@ -26,7 +26,7 @@ func TestBatchHasAResultForEachRecord(t *testing.T) {
 		}
 		return nil
 	}
-	server := httptest.NewServer(New(Config{Node: node}))
+	server := httptest.NewServer(New(Config{Node: node, TrustsLocalUsers: true}))
 	defer server.Close()
 	connection := must(client.New(server.URL))
 	for index, outcome := range must(connection.PutBatch(t.Context(), records)) {

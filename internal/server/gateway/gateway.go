@@ -46,8 +46,8 @@ type Config struct {
 	Network api.Network
 	// PruneLogDirectory is the node's prune-log directory, which the gateway only reads.
 	PruneLogDirectory string
-	// Once Token is set or Tokens has had one, every write needs a token, on loopback too.
-	// Until then, only loopback clients of the node's user can write, or with TrustsLocalUsers those of any. Tokens may be nil.
+	// Every write needs Token, AdminToken or one of Tokens, which may be nil.
+	// TrustsLocalUsers exempts loopback clients, until Token is set or Tokens has had one.
 	Token            string
 	Tokens           *tokens.Registry
 	TrustsLocalUsers bool
@@ -170,7 +170,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /dashboard.css":       newAssetHandler("dashboard.css", "text/css; charset=utf-8"),
 		"GET /openapi.yaml":        newAssetHandler("openapi.yaml", "application/yaml"),
 		"GET /metrics":             g.metrics.serve,
-		"GET /healthz":             serveLiveness,
+		"GET /healthz":             g.serveLiveness,
 		"GET /readyz":              g.serveReadiness,
 
 		"GET /deposit":           newAssetHandler("deposit.html", "text/html; charset=utf-8"),

@@ -95,7 +95,7 @@ func exchangeRaw(t *testing.T, address, request string, closesWrite bool) *http.
 }
 
 func TestWriteAndRead(t *testing.T) {
-	url := "http://" + startGateway(t, New(Config{Node: fakenode.New()})) + "/v1/records"
+	url := "http://" + startGateway(t, New(Config{Node: fakenode.New(), TrustsLocalUsers: true})) + "/v1/records"
 	for _, size := range []int{0, 1, 4096, 70000, record.MaxSize} {
 		for _, isChunked := range []bool{false, true} {
 			data := generateBytes(size)
@@ -211,7 +211,7 @@ func TestBadUploadsStoreNothing(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			node := fakenode.New()
-			g := New(Config{Node: node})
+			g := New(Config{Node: node, TrustsLocalUsers: true})
 			if testCase.expectedStatus == 408 {
 				g.stallTimeout = 10 * time.Millisecond
 			}
@@ -227,7 +227,7 @@ func TestBadUploadsStoreNothing(t *testing.T) {
 }
 
 func TestTricklingUploadTimesOut(t *testing.T) {
-	g := New(Config{Node: fakenode.New()})
+	g := New(Config{Node: fakenode.New(), TrustsLocalUsers: true})
 	g.stallTimeout = 100 * time.Millisecond
 	connection := must(net.Dial("tcp", startGateway(t, g)))
 	defer connection.Close()

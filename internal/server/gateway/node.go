@@ -55,7 +55,8 @@ func (g *Gateway) serveDataDirectory(w http.ResponseWriter, r *http.Request) err
 	return writeJSON(w, http.StatusOK, schema.DataDirectory{Path: g.dataDirectory})
 }
 
-func serveLiveness(w http.ResponseWriter, _ *http.Request) error {
+func (g *Gateway) serveLiveness(w http.ResponseWriter, r *http.Request) error {
+	g.access.addProof(w, r)
 	writeBody(w, http.StatusOK, textType, []byte("ok\n"))
 	return nil
 }
@@ -64,7 +65,7 @@ func (g *Gateway) serveReadiness(w http.ResponseWriter, r *http.Request) error {
 	if status := g.node.GetStatus(); !status.Voting {
 		return newError(schema.CodeUnavailable, "node is not voting: %s", status.NotVotingReason)
 	}
-	return serveLiveness(w, r)
+	return g.serveLiveness(w, r)
 }
 
 func (g *Gateway) startLeave(w http.ResponseWriter, _ *http.Request) error {

@@ -27,7 +27,7 @@ func TestWrappedBodyIsStoredOnlyUnderItsKey(t *testing.T) {
 func TestOverloadedNodeRefusesAnUploadBeforeItsBody(t *testing.T) {
 	node := fakenode.New()
 	node.AdmissionError = api.ErrBusy
-	address := startGateway(t, New(Config{Node: node}))
+	address := startGateway(t, New(Config{Node: node, TrustsLocalUsers: true}))
 	for _, path := range []string{"/v1/records", "/v1/batch"} {
 		response := exchangeRaw(t, address, "POST "+path+" HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100000\r\nExpect: 100-continue\r\n\r\n", false)
 		if response.Body.Close(); response.StatusCode != http.StatusTooManyRequests {

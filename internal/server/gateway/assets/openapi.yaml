@@ -3,8 +3,8 @@ info:
   title: Fenwick gateway
   version: "1"
   description: >-
-    The HTTP interface of a Fenwick node. Every GET also answers HEAD. If the gateway has a token, every other method
-    needs one, except for a small check; if it has none, only the node's user may use them, on loopback. A named token
+    The HTTP interface of a Fenwick node. Every GET also answers HEAD. Every other method needs a token,
+    except for a small check, and for loopback clients of a gateway with trust_local_users. A named token
     may upload, check and get receipts. A named token, or an address that may not write, gets 429 above these rates per second
     (with their bursts): 20,000 keys (40,000) in batches, confirmations and checks, 2,000 receipts (4,096), and 100 CAR files (200).
 paths:
@@ -507,6 +507,9 @@ paths:
     get:
       operationId: checkLiveness
       summary: Check that the process responds
+      description: >-
+        A request from the node's machine with a Fenwick-Challenge header gets a Fenwick-Proof header, with which the fenwick command
+        recognises the node before it sends admin.token.
       responses:
         "200": {description: The process responds., content: *text}
   /readyz:
