@@ -10,6 +10,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
@@ -22,6 +23,7 @@ func TestBagWithUnlistedPayloadFails(t *testing.T) {
 		expected      error
 	}{
 		{decomposedName, "a", nil},
+		{"data/" + outputfile.TemporaryPrefix + "0-A", "a", nil},
 		{"data/sub/b", "b", manifest.ErrIncompleteBag},
 		{"manifest-md5.txt", "0A  ./" + composedName + "\r\n", nil},
 		{"manifest-md5.txt", "0A  data/b\r\n", manifest.ErrIncompleteBag},

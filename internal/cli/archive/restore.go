@@ -28,7 +28,7 @@ const (
 	DefaultRestoreParallelism = 32
 	// batchedReadsPerSlot is the number of small records that count as one concurrent read.
 	batchedReadsPerSlot = 32
-	// maxGatewayFailureCount is the number of failed reads, other than "not found", after which a restore stops.
+	// maxGatewayFailureCount is the number of failed reads, other than "not found" and "withheld", after which a restore stops.
 	maxGatewayFailureCount = 100
 )
 
@@ -184,6 +184,7 @@ func (r *restorer) downloadFile(ctx context.Context, entry manifest.Entry, path 
 			_, err := file.Write(data)
 			return err
 		})
+	case errors.Is(err, client.ErrWithheld): // It is permanent, so a stop would keep every rerun from the later files.
 	case !errors.Is(err, client.ErrNotFound):
 		r.gatewayFailureCount.Add(1)
 	case r.imported != nil:

@@ -83,6 +83,8 @@ type uploader struct {
 	quotaRefusal atomic.Pointer[error]
 
 	uploadedCount, uploadedBytes, skippedCount, failedCount atomic.Int64
+	// gatewayFailureCount is the part of failedCount that counts towards maxFailureCount.
+	gatewayFailureCount atomic.Int64
 	// firstFailure is written only by the pipeline's report step.
 	firstFailure error
 }
@@ -284,7 +286,8 @@ func (u *uploader) saveRecord(ctx context.Context, item *upload) error {
 	if !isRequestFailure(item.err) {
 		return item.err
 	}
-	if u.failedCount.Add(1) >= maxFailureCount {
+	// A refusal by the denylist is permanent, so a stop would keep every rerun from the later records.
+	if u.failedCount.Add(1); !errors.Is(item.err, client.ErrWithheld) && u.gatewayFailureCount.Add(1) >= maxFailureCount {
 		return fmt.Errorf("stopped early: %w", u.describeFailures(item.err))
 	}
 	return nil // Other close groups may still accept their records.

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
 // ErrIncompleteBag reports a bag with payload files that its SHA-256 manifest does not list.
@@ -71,7 +73,8 @@ func (b *bag) checkComplete() error {
 }
 
 func (b *bag) checkPayloadFile(filePath string, entry fs.DirEntry, err error) error {
-	if err != nil || entry.IsDir() {
+	// A restore into the bag has temporary files there.
+	if err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), outputfile.TemporaryPrefix) {
 		return err
 	}
 	name, err := filepath.Rel(b.directory, filePath)

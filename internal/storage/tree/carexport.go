@@ -20,7 +20,7 @@ const (
 	// indexedBlockBytes is the memory of go-car's index for each block. Charging every visit also ends a tree that repeats its subtrees.
 	indexedBlockBytes = 192
 	// dataModelExpansion bounds the memory of a dag-cbor or dag-json block and its links, as a multiple of its size.
-	dataModelExpansion = 8
+	dataModelExpansion = 10
 	// maxBlockDepth bounds the prefetcher. It allows a sharded directory and a file of several levels at each of maxDepth levels.
 	maxBlockDepth = 8 * maxDepth
 )

@@ -230,7 +230,7 @@ func TestListLinksNeverReturnsPartOfADirectory(t *testing.T) {
 	if _, err := directory.ListLinks(t.Context(), 1000); !errors.Is(err, ErrInvalid) {
 		t.Errorf("ListLinks with maxBytes 1000 returned %v, expected ErrInvalid", err)
 	}
-	clear(store)
+	directory.source.Fetch = memoryStore{}.fetch // Fetches of the failed call may still read store.
 	if _, err := directory.ListLinks(t.Context(), maxBufferedBytes); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("ListLinks without the shards returned %v, expected the error of fetch", err)
 	}
