@@ -6,6 +6,7 @@ package rpc
 
 import (
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,10 @@ const (
 	// minTransferBytes is the size of a body whose latency depends on the link's rate.
 	minTransferBytes  = 12 << 10
 	suspicionDuration = 10 * time.Minute
-	// maxTrackedPeerCount bounds the health table, which is cleared when it is full.
+	// maxTrackedPeerCount bounds the health table. When it is full, only the recipients of the last keptHeartbeatCount heartbeats stay,
+	// because their idle round trips are the baseline of the congestion.
 	maxTrackedPeerCount = 4096
+	keptHeartbeatCount  = maxTrackedPeerCount / 4
 )
 
 // Reply is the result of a request.
@@ -81,6 +84,8 @@ type peerHealth struct {
 	suspectUntil       sched.Instant
 	lateUntil          sched.Instant
 	pendingPartCount   int
+	// heartbeatNumber counts the node's heartbeats up to the latest one to the peer, or is zero.
+	heartbeatNumber atomic.Int64
 }
 
 // Client sends requests. A request to the local node goes directly to its handler.
@@ -229,7 +234,9 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 	sentAt sched.Instant, timeout time.Duration, done func(Reply),
 ) {
 	c.sentBytes.Add(measureMessage(request))
-	c.callCounts[request.Kind].Add(1)
+	if callNumber := c.callCounts[request.Kind].Add(1); wire.Method(request.Kind) == wire.MethodHeartbeat {
+		health.heartbeatNumber.Store(callNumber)
+	}
 	target := transport.Peer{PublicKey: peer.Certificate.PublicKey, Addresses: c.listAddresses(peer)}
 	method, requestBodySize := wire.Method(request.Kind), len(request.Body) // The callback must not keep the body in memory.
 	c.transport.Call(target, class, request, timeout, func(message transport.Message, err error) {
@@ -285,9 +292,8 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 	if class <= transport.ClassRead && !isDelayed && !isTransfer || elapsed < health.baseRoundTrip {
 		c.sampleBaseRoundTrip(health, elapsed, now)
 	}
-	// Without an idle round trip, a slow reply may as well be from a distant peer.
-	if delay := elapsed - health.idleRoundTrip.duration; delay <= toleratedQueueDelay || health.idleRoundTrip.sampledAt != 0 {
-		c.observeQueueing(delay, now)
+	if health.idleRoundTrip.canMeasureDelay(elapsed) {
+		c.observeQueueing(elapsed-health.idleRoundTrip.duration, now)
 	}
 	if c.noteArrival(now); isControlMethod(method) {
 		c.sampleQueueDelay(health, elapsed, now)
@@ -329,7 +335,10 @@ func (c *Client) getHealth(peer *identity.Member) *peerHealth {
 	health := c.peers[peer.Certificate.PublicKey]
 	if health == nil {
 		if len(c.peers) >= maxTrackedPeerCount {
-			clear(c.peers)
+			lastDroppedNumber := max(c.callCounts[wire.MethodHeartbeat].Load()-keptHeartbeatCount, 0)
+			maps.DeleteFunc(c.peers, func(_ identity.PublicKey, other *peerHealth) bool {
+				return other.heartbeatNumber.Load() <= lastDroppedNumber
+			})
 		}
 		health = &peerHealth{roundTrip: c.roundTrip}
 		c.peers[peer.Certificate.PublicKey] = health

@@ -31,6 +31,11 @@ type idleRoundTrip struct {
 	sampledAt sched.Instant
 }
 
+// canMeasureDelay is false for a slow first sample, which may as well be from a distant peer as from a queue.
+func (r *idleRoundTrip) canMeasureDelay(sample time.Duration) bool {
+	return r.sampledAt != 0 || sample <= toleratedQueueDelay
+}
+
 // addSample returns by how much sample exceeds the idle round trip.
 func (r *idleRoundTrip) addSample(sample time.Duration, now sched.Instant) time.Duration {
 	idle := sample
@@ -51,7 +56,10 @@ func (c *Client) GetIdleRoundTrip(peer *identity.Member) time.Duration {
 // sampleQueueDelay takes the time to the reply of a request that needs no work. It limits each sample, so that a few slow peers
 // do not count as congestion. The caller holds the mutex.
 func (c *Client) sampleQueueDelay(health *peerHealth, sample time.Duration, now sched.Instant) {
-	c.queueDelay += (min(health.idleRoundTrip.addSample(sample, now), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+	canMeasure := health.idleRoundTrip.canMeasureDelay(sample)
+	if delay := health.idleRoundTrip.addSample(sample, now); canMeasure {
+		c.queueDelay += (min(delay, 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+	}
 }
 
 // shortDelayStreak is the latest sequence of requests whose results showed a short queue or none.
@@ -102,6 +110,13 @@ func (c *Client) observeRequest(sender identity.PublicKey, method wire.Method) {
 		c.noteArrival(c.runtime.Now())
 		health.lastRequestAt = c.lastArrivalAt
 	}
+}
+
+// HasReachedPeer reports whether any reply, ping or heartbeat of a peer has arrived.
+func (c *Client) HasReachedPeer() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastArrivalAt != 0
 }
 
 // noteArrival requires the mutex.
