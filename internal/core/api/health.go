@@ -81,6 +81,8 @@ type Assessment struct {
 	Version  string     `json:"version"`
 	// FreedBytes is the record bytes pruned whose space the filesystem has got back, across restarts.
 	FreedBytes int64 `json:"freed_bytes"`
+	// UsableCapacityBytes is the capacity, or the used and the free space of the filesystem if that is less.
+	UsableCapacityBytes int64 `json:"usable_capacity_bytes"`
 	// SurplusAgeSeconds is for how long this process has had its oldest surplus.
 	SurplusAgeSeconds int64 `json:"surplus_age_seconds"`
 	// LiveCopyShares describes the keys that the node keeps.

@@ -23,12 +23,17 @@ func evaluateDomains(ring *placement.Ring, members []*identity.Member, reports m
 		return domains
 	}
 	loss := &api.DomainLoss{DomainSize: census.Largest}
-	var holdings []Spans
+	var holdings, refusals []Spans
 	for _, member := range members {
-		if report := reports[member.Position()]; report != nil && names[member.Position()] != loss.Name {
+		report, isLost := reports[member.Position()], names[member.Position()] == loss.Name
+		if report != nil && !isLost {
 			holdings = append(holdings, UnpackSpans(report.Held))
 		}
+		if isLost || report != nil && refusesWrites(report) {
+			refusals = append(refusals, NewSpans(ring.FindResponsibility(member.Position())))
+		}
 	}
+	loss.UnwritableShare = computeUnwritableShare(refusals)
 	loss.RemainingCopyShares, domains.Largest = countCopies(Span{End: pointCount}, holdings), loss
 	groupNames := make([]string, 0, quorum.GroupSize)
 	for cell := range ring.SplitCells(record.RangeSet{record.FullRange}) {
@@ -42,9 +47,6 @@ func evaluateDomains(ring *placement.Ring, members []*identity.Member, reports m
 		}
 		if maxCount > placement.MaxDomainMemberCount {
 			domains.ViolatingKeyShare += NewSpan(cell.Range).GetShare()
-		}
-		if len(cell.Group)-countEqual(groupNames, loss.Name) < quorum.Write {
-			loss.UnwritableShare += NewSpan(cell.Range).GetShare()
 		}
 	}
 	if lostShare := loss.RemainingCopyShares[0]; lostShare > 0 {

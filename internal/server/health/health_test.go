@@ -40,6 +40,9 @@ func TestEvaluate(t *testing.T) {
 			s.Voting, s.NotVotingReason, o.UnsupportedDuration = false, api.ReasonNoSupport, leaseGracePeriod
 		}},
 		{"ok [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.UnleasedDuration = false, leaseGracePeriod-1 }},
+		{"warning [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.HasReachedPeer = false, false }},
+		{"ok []", func(_ *Observation, s *api.Status) { s.CapacityBytes, s.UsableCapacityBytes = 100, 75 }},
+		{"warning [small_filesystem]", func(_ *Observation, s *api.Status) { s.CapacityBytes, s.UsableCapacityBytes = 100, 74 }},
 		{"critical [no_lease]", func(o *Observation, _ *api.Status) { o.HasLease, o.UnleasedDuration = false, leaseGracePeriod }},
 		{"ok [neighbors_down]", func(_ *Observation, s *api.Status) { s.UnreachableNeighbors = down }},
 		{"warning [few_copies]", func(_ *Observation, s *api.Status) { s.LiveCopyShares = api.CopyShares{5: 0.5, 7: 0.5} }},
@@ -66,7 +69,7 @@ func TestEvaluate(t *testing.T) {
 		{"warning [notary_stopped]", func(o *Observation, _ *api.Status) { o.NotaryStopCause = api.ErrBusy }},
 		{"warning [prune_log_shortened]", func(o *Observation, _ *api.Status) { o.MissingDeletionCount = 1 }},
 	} {
-		observation := Observation{HasLease: true, FewCopiesDuration: copyGracePeriod, Status: api.Status{State: identity.StateActive, Voting: true}}
+		observation := Observation{HasLease: true, HasReachedPeer: true, FewCopiesDuration: copyGracePeriod, Status: api.Status{State: identity.StateActive, Voting: true}}
 		testCase.alter(&observation, &observation.Status)
 		verdict, problems := Evaluate(observation)
 		var codes []api.ProblemCode

@@ -51,7 +51,7 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 			status.Nodes = append(status.Nodes, summary)
 		}
 		holdings = append(holdings, UnpackSpans(report.Held))
-		if slices.ContainsFunc(summary.Problems, preventsWrites) {
+		if refusesWrites(report) {
 			refusals = append(refusals, NewSpans(ring.FindResponsibility(report.Position)))
 		}
 		if requests := report.RecentRequests; requests != nil {
@@ -65,7 +65,7 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 		status.BlockedCellCount += report.BlockedCellCount
 	}
 	status.LiveCopyShares = countCopies(Span{End: pointCount}, holdings)
-	status.UnwritableShare = 1 - countCopies(Span{End: pointCount}, refusals).SumBelow(quorum.MaxMissing+1)
+	status.UnwritableShare = computeUnwritableShare(refusals)
 	status.RecentRequests = api.RecentRequests{Uploads: sumOutcomes(uploads), Reads: sumOutcomes(reads)}
 	status.Health, status.Summary = judgeNetwork(&status)
 	status.Domains = evaluateDomains(ring, members, reportByPosition)
@@ -85,9 +85,18 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 	return status
 }
 
-func preventsWrites(code api.ProblemCode) bool {
-	return code == CodeUnreachable || code == CodeDiskFailed || code == CodeFull
+// refusesWrites reports whether the member of report is unreachable, full or without a disk.
+func refusesWrites(report *wire.Report) bool {
+	return report.Health == "" || slices.Contains(report.Problems, CodeDiskFailed) || slices.Contains(report.Problems, CodeFull)
 }
+
+// computeUnwritableShare returns the fraction of all keys without a write quorum. refusals has the keys of each member that accepts no writes.
+func computeUnwritableShare(refusals []Spans) float64 {
+	return 1 - countCopies(Span{End: pointCount}, refusals).SumBelow(quorum.MaxMissing+1)
+}
+
+// mayBeCutOff reports whether a node that misses silentCount of totalCount members should suspect its own connection before theirs.
+func mayBeCutOff(silentCount, totalCount int) bool { return 3*silentCount > 2*totalCount }
 
 // isAboutOthers reports whether code describes a node's neighbors, which a survey observes directly.
 func isAboutOthers(code api.ProblemCode) bool {
@@ -116,6 +125,10 @@ func judgeNetwork(status *api.NetworkStatus) (api.Health, string) {
 	degradedShare := max(lowShare, status.UnwritableShare)
 	if unhealthyCount > 0 {
 		summary += fmt.Sprintf(" Members that need attention or did not report: %d of %d.", unhealthyCount, status.MemberCount)
+	}
+	if mayBeCutOff(status.UnreachableCount, status.MemberCount) {
+		summary = fmt.Sprintf("The gateway cannot reach %d of the %d members, so check its own connection, or ask another gateway. Among those that it reaches: %s",
+			status.UnreachableCount, status.MemberCount, summary)
 	}
 	switch {
 	case hasPossibleLoss:

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -31,6 +33,7 @@ const (
 	CodeFull              api.ProblemCode = "full"
 	CodeDamagedRecords    api.ProblemCode = "damaged_records"
 	CodeSmallCapacity     api.ProblemCode = "small_capacity"
+	CodeSmallFilesystem   api.ProblemCode = "small_filesystem"
 	CodePruningBlocked    api.ProblemCode = "pruning_blocked"
 	CodePruneLogShortened api.ProblemCode = "prune_log_shortened"
 	CodeNotaryStopped     api.ProblemCode = "notary_stopped"
@@ -48,6 +51,8 @@ const (
 	leaseGracePeriod = 30 * time.Second
 	// copyGracePeriod lets a second probe replace the outdated report of a member that has just gained keys.
 	copyGracePeriod = 15 * time.Second
+	// minFilesystemShare is the fraction of the capacity that the filesystem must have room for. Other programs may use the rest for a while.
+	minFilesystemShare = 0.75
 	// maxMarginalShare is the fraction of a node's keys that ordinary churn in a large network leaves with exactly a write quorum of copies.
 	maxMarginalShare = 0.1
 
@@ -62,6 +67,8 @@ type Observation struct {
 	// Status has every field but Health and Problems.
 	Status   api.Status
 	HasLease bool
+	// HasReachedPeer reports that another node has sent a reply or a heartbeat since the start.
+	HasReachedPeer bool
 	// UnleasedDuration is for how long the node has had no lease.
 	UnleasedDuration time.Duration
 	// UnsupportedDuration is for how long the status has had api.ReasonNoSupport.
@@ -177,6 +184,8 @@ func (l *problemList) addMembership(o Observation) {
 	case !o.HasLease && o.UnleasedDuration >= leaseGracePeriod:
 		l.add(CodeNoLease, api.HealthCritical, "The network does not count this node at present: "+status.NotVotingReason+".",
 			"Check its internet connection. If that works, tell the network's authority.")
+	case !o.HasLease && !o.HasReachedPeer:
+		l.add(CodeNoLease, api.HealthWarning, "This node is connecting to the network, and has not reached another node yet.", "Wait for half a minute.")
 	case !o.HasLease:
 		l.add(CodeNoLease, api.HealthOK, "This node is connecting to the network.", noAction)
 	case status.State == identity.StateJoining && l.hasCode(CodeSmallCapacity):
@@ -209,6 +218,13 @@ func (l *problemList) addCopies(o Observation) {
 	}
 	switch lowShare := shares.SumBelow(quorum.Write); {
 	case o.IsIsolated:
+	case o.UnwritableShare > 0 && mayBeCutOff(downCount, o.Status.NeighborCount):
+		l.add(CodeNoQuorum, api.HealthCritical, fmt.Sprintf("%sUploads through it fail for %s of its keys.", cause, FormatShare(o.UnwritableShare)),
+			"Check its internet connection and firewall. If those work, keep it running and tell the network's authority.")
+	case o.UnwritableShare > 0 && lowShare == 0:
+		l.add(CodeNoQuorum, api.HealthCritical,
+			fmt.Sprintf("%sUploads fail for %s of its keys, but saved records have enough copies.%s", cause, FormatShare(o.UnwritableShare), formatResponsibleMembers(o.WriteBlockers)),
+			"If this lasts for over 15 minutes, tell the network's authority that the network needs more space.")
 	case o.UnwritableShare > 0:
 		l.add(CodeNoQuorum, api.HealthCritical,
 			fmt.Sprintf("%sUploads fail for %s of its keys, and %s have fewer than %d live copies.%s",
@@ -229,6 +245,11 @@ func (l *problemList) addStorage(o Observation) {
 		*l = slices.DeleteFunc(*l, func(problem api.Problem) bool { return problem.Code == CodeFull })
 		l.add(CodeFull, api.HealthWarning, "This node is full and refuses new records. An upload fails if 3 of its 7 holders refuse it. "+
 			"Any remaining space is reserved for repairs and logs.", fullAdvice)
+	}
+	if !o.IsFull && float64(status.UsableCapacityBytes) < minFilesystemShare*float64(status.CapacityBytes) {
+		l.add(CodeSmallFilesystem, api.HealthWarning, fmt.Sprintf("The filesystem has room for only %s of this node's capacity of %s, so the node can be full long before the others.",
+			humanize.IBytes(uint64(status.UsableCapacityBytes)), humanize.IBytes(uint64(status.CapacityBytes))),
+			"Free space on it, or move the data directory to a larger disk. Otherwise let the node leave, and join again with a smaller capacity.")
 	}
 	if count := status.DamagedCount + status.WantedCount; count > 0 {
 		summary := fmt.Sprintf("Records that are damaged or missing on this node: %d.", count)

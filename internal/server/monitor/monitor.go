@@ -28,6 +28,7 @@ const (
 	reclaimTimeout = 30 * time.Minute
 	// refusalLifetime is for how long a refused write makes the node count as full, unless it frees space.
 	refusalLifetime = 10 * time.Minute
+	spaceInterval   = 30 * time.Second
 )
 
 // Snapshot is the state of the node at one instant.
@@ -76,6 +77,8 @@ type Service struct {
 	// cachedReport, unless nil, answers the probes of neighbors.
 	cachedReport   atomic.Pointer[transport.Message]
 	uploads, reads health.RequestCounter
+	// filesystemDeficitBytes is the part of the capacity for which the filesystem had no room at the last measurement.
+	filesystemDeficitBytes atomic.Int64
 
 	mutex    sync.Mutex // protects the fields below
 	tracker  health.Tracker
@@ -99,6 +102,17 @@ func New(config Config, log deletionLog, isStoreEmpty bool) *Service {
 func (s *Service) Start() {
 	s.Runtime.Go(s.runProbes)
 	s.Runtime.Go(s.totals.runSaves)
+	s.Runtime.Go(s.runSpaceMeasurements)
+}
+
+// runSpaceMeasurements is a task of its own, because a hung disk may block the measurement.
+func (s *Service) runSpaceMeasurements() {
+	for {
+		if freeBytes, err := s.FS.GetFreeBytes(); err == nil { // A failing disk has its own alarm.
+			s.filesystemDeficitBytes.Store(max(s.Account.GetAvailableBytes(quota.PriorityReserve)-freeBytes, 0))
+		}
+		sched.Sleep(s.Runtime, spaceInterval)
+	}
 }
 
 // NoteRefusal records that the node has refused a write for lack of space.
@@ -133,7 +147,8 @@ func (s *Service) assessNode() Snapshot {
 	surplusAge := s.measureSurplusAge(&snapshot, now)
 	status.Assessment = api.Assessment{
 		Progress: s.measureProgress(&snapshot, now), Version: s.Version, FreedBytes: s.totals.update(status), SurplusAgeSeconds: int64(surplusAge.Seconds()),
-		LiveCopyShares: coverage.LiveCopyShares, NeighborCount: coverage.NeighborCount, UnreachableNeighbors: append([]placement.Position{}, coverage.Down...),
+		UsableCapacityBytes: status.CapacityBytes - s.filesystemDeficitBytes.Load(),
+		LiveCopyShares:      coverage.LiveCopyShares, NeighborCount: coverage.NeighborCount, UnreachableNeighbors: append([]placement.Position{}, coverage.Down...),
 		RecentRequests: api.RecentRequests{Uploads: s.uploads.GetOutcomes(now), Reads: s.reads.GetOutcomes(now)},
 	}
 	isSurplusOverdue := surplusAge > s.Network.Scale(reclaimTimeout)
@@ -145,7 +160,7 @@ func (s *Service) assessNode() Snapshot {
 	}
 	status.Health, status.Problems = health.Evaluate(health.Observation{
 		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt), UnsupportedDuration: now.Sub(s.supportedAt),
-		LacksAddress: snapshot.LacksAddress, NotaryStopCause: snapshot.NotaryStopCause, WriteBlockers: coverage.WriteBlockers,
+		HasReachedPeer: s.Client.HasReachedPeer(), LacksAddress: snapshot.LacksAddress, NotaryStopCause: snapshot.NotaryStopCause, WriteBlockers: coverage.WriteBlockers,
 		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
 		IsFull:           now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
 		IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),

@@ -137,7 +137,7 @@ func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 	status := &snapshot.Status
 	report := wire.Report{
 		Position: status.Position, Health: status.Health, Version: status.Version, MaxFeatureLevel: status.MaxFeatureLevel,
-		Held: health.NewSpans(snapshot.Held).Pack(), UsedBytes: status.UsedBytes, CapacityBytes: status.CapacityBytes,
+		Held: health.NewSpans(snapshot.Held).Pack(), UsedBytes: status.UsedBytes, CapacityBytes: status.UsableCapacityBytes,
 		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
 	}
 	report.UploadedBytes = status.UploadedBytes

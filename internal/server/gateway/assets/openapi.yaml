@@ -673,6 +673,7 @@ components:
         unreclaimed_bytes: *count
         used_bytes: *count
         capacity_bytes: *count
+        usable_capacity_bytes: {type: integer, minimum: 0, description: "The capacity, or the used and the free space of the filesystem if that is less."}
         damaged_count: *count
         wanted_count: *count
         pending_rewrite_bytes: *count
