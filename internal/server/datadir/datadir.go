@@ -61,9 +61,11 @@ func Create(path string, key identity.PrivateKey, config Config, tuning string) 
 	if err != nil {
 		return err
 	}
-	if err := CreateEmpty(path); err != nil {
+	lock, err := lockEmpty(path)
+	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	fileSystem, err := vfs.NewOS(path)
 	if err != nil {
 		return err

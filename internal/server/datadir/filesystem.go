@@ -8,9 +8,11 @@ import (
 
 // CheckFilesystem creates the empty directory at path, and returns an error that names its filesystem if a node must not use it.
 func CheckFilesystem(path string) error {
-	if err := CreateEmpty(path); err != nil {
+	lock, err := lockEmpty(path)
+	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	return inspectFilesystem(path, func(measured *vfs.OS) error { return vfs.CheckFilesystem(measured, measured.GetTypeName()) })
 }
 
