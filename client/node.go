@@ -72,13 +72,20 @@ func (c *Client) Leave(ctx context.Context) error {
 	return c.send(ctx, request{method: http.MethodPost, path: "/v1/leave"})
 }
 
-// ApplyRevocations has the node verify revocations and spread them through the network.
+// ApplyRevocations has the node verify revocations and spread them through the network. It sends them in order, in
+// requests of a size that a gateway accepts, so after an error the first ones may be applied.
 func (c *Client) ApplyRevocations(ctx context.Context, revocations []Revocation) error {
-	body, err := json.Marshal(revocations)
-	if err != nil {
-		return err
+	const pageSize = 4096
+	for start := 0; start == 0 || start < len(revocations); start += pageSize {
+		body, err := json.Marshal(revocations[start:min(start+pageSize, len(revocations))])
+		if err == nil {
+			err = c.send(ctx, request{method: http.MethodPost, path: "/v1/revocations", body: body})
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return c.send(ctx, request{method: http.MethodPost, path: "/v1/revocations", body: body})
+	return nil
 }
 
 // ListPruneLogFiles returns the files of the node's prune log. The node chooses the names: check them before using them as paths.

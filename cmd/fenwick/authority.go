@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -84,11 +85,12 @@ func importMembers(command *cobra.Command, issuer *authority.Authority, members 
 
 func newNetworkCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "init PUBLIC_KEY@ADDRESS[,ADDRESS]...",
+		Use:   "init PUBLIC_KEY@ADDRESS[,ADDRESS][=DOMAIN]...",
 		Short: "Create a network with at least 7 founders, and print the path of its network file",
 		Long: "Create a network with at least 7 founders, and print the path of its network file.\n" +
 			"A founder is the public key from \"fenwick init\" and the multiaddresses at which its node will listen,\n" +
-			"such as KEY@/dns4/node.example.org/tcp/7420. \"fenwick admit KEY\" then prints its certificate.",
+			"such as KEY@/dns4/node.example.org/tcp/7420. \"fenwick admit KEY\" then prints its certificate.\n" +
+			"Give founders that can fail together the same failure domain, as in KEY@ADDRESS=town-hall.",
 	}
 	flags := addAuthorityFlags(command)
 	var settings authority.Settings
@@ -109,11 +111,14 @@ func newNetworkCommand() *cobra.Command {
 			if err := founders[index].PublicKey.UnmarshalText([]byte(key)); err != nil {
 				return fmt.Errorf("founder %q: %w", argument, err)
 			}
-			founders[index].Addresses = strings.Split(addresses, ",")
+			addresses, domain, _ := strings.Cut(addresses, "=")
+			founders[index].Addresses, settings.FounderDomains = strings.Split(addresses, ","), append(settings.FounderDomains, domain)
 		}
-		if _, err := authority.Create(flags.directory, settings, founders); err != nil {
+		network, err := authority.Create(flags.directory, settings, founders)
+		if err != nil {
 			return err
 		}
+		printWarnings(command, authority.ListFounderWarnings(network))
 		_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(flags.directory, datadir.NetworkFile))
 		return err
 	}
@@ -197,7 +202,7 @@ func newRevokeCommand() *cobra.Command {
 	}
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
 	isLost := command.Flags().Bool("accept-loss", false, "declare the members' disks lost: records that only they have become \"not found\"")
-	isStolen := command.Flags().Bool("stolen", false, "declare the keys stolen: no member accepts records from them, and they never count as handed over")
+	isStolen := command.Flags().Bool("stolen", false, "declare the keys stolen: no member accepts records or, with a gateway, further certificates from them, and they never count as handed over")
 	admittedBy := addAdmittedByFlags(command)
 	isForced := command.Flags().Bool("force", false, "count members that do not answer, revoke running members before their replacements are active, revoke those that have left without --accept-loss, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -214,6 +219,12 @@ func newRevokeCommand() *cobra.Command {
 		members, importErr := gateway.fetchMembers(command.Context())
 		if importErr == nil {
 			importErr = errors.Join(importMembers(command, issuer, members), syncErr)
+		}
+		if importErr == nil && *isStolen { // A directory from a backup may lack a registrar's delegation.
+			importErr = gateway.importStatements(command.Context(), issuer)
+		}
+		if errors.Is(importErr, client.ErrUnauthorized) && !*isForced {
+			return fmt.Errorf("this command added and sent no revocation, because the gateway did not accept its token: %w", importErr)
 		}
 		// Any node that starts with the network file delivers its revocations, so they are checked before they are written.
 		if importErr != nil && !*isForced {
@@ -258,8 +269,19 @@ func newRevokeCommand() *cobra.Command {
 		if importErr != nil {
 			return fmt.Errorf("the revocations are in the network file, but were not delivered, because they were not checked against a current member table; repeat the command: %w", importErr)
 		}
+		statements, err := issuer.RevokeStolenRegistrars(revocations, time.Now())
+		if err != nil {
+			return fmt.Errorf("the revocations are in the network file, but were not delivered; repeat the command: %w", err)
+		}
+		statements = slices.DeleteFunc(statements, func(other identity.Statement) bool { return statement != nil && other.Subject == statement.Subject })
+		for _, other := range statements {
+			command.PrintErrf("Registrar %s can admit no further member. To revoke those that it has admitted, pass --admitted-by.\n", other.Subject)
+		}
 		if statement != nil {
-			if err := gateway.publishStatement(command, *statement); err != nil {
+			statements = append(statements, *statement)
+		}
+		for _, next := range statements {
+			if err := gateway.publishStatement(command, next); err != nil {
 				return err
 			}
 		}
@@ -294,6 +316,23 @@ func (f *gatewayFlags) syncMembers(ctx context.Context) error {
 	}
 	defer connection.Close()
 	return connection.SyncMembers(ctx)
+}
+
+// importStatements saves the gateway's statements in the network file of issuer. It does nothing if the user named no gateway.
+func (f *gatewayFlags) importStatements(ctx context.Context, issuer *authority.Authority) error {
+	if !f.isSet() {
+		return nil
+	}
+	connection, err := f.newClient()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	statements, err := connection.ListStatements(ctx)
+	if err != nil {
+		return err
+	}
+	return issuer.SaveStatements(statements...)
 }
 
 // fetchMembers returns the gateway's member table, or nil if the user named no gateway.

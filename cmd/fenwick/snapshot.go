@@ -22,7 +22,7 @@ func signAndPublish(
 	if !gateway.isSet() {
 		return errors.New("pass --gateway to name a member of the network")
 	}
-	issuer, err := authority.Open(directory)
+	issuer, err := openSyncedAuthority(command, directory, gateway)
 	if err != nil {
 		return err
 	}

@@ -25,23 +25,14 @@ func openSyncedAuthority(command *cobra.Command, directory string, gateway *gate
 }
 
 func syncAuthority(command *cobra.Command, issuer *authority.Authority, gateway *gatewayFlags) error {
-	connection, err := gateway.newClient()
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	members, err := connection.ListMembers(command.Context())
+	members, err := gateway.fetchMembers(command.Context())
 	if err != nil {
 		return err
 	}
 	if err := importMembers(command, issuer, members); err != nil {
 		return err
 	}
-	statements, err := connection.ListStatements(command.Context())
-	if err != nil {
-		return err
-	}
-	return issuer.SaveStatements(statements...)
+	return gateway.importStatements(command.Context(), issuer)
 }
 
 // publishStatement delivers a statement that is in the network file.

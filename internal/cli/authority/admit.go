@@ -48,7 +48,7 @@ func (a Applicant) checkExisting(network *identity.Network, certificate identity
 }
 
 const (
-	// pendingCertificateCount is how many of the latest certificates are assumed to belong to nodes that are about to start.
+	// pendingCertificateCount is how many of the latest certificates may belong to nodes that are about to start.
 	pendingCertificateCount = 1000
 )
 
@@ -90,7 +90,7 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 		case isKeyRevoked[applicant.PublicKey] || isAdmitted && isRevoked[certificate.Position]:
 			return nil, fmt.Errorf("public key %s is revoked; the node needs a new key", applicant.PublicKey)
 		case isAdmitted:
-			if err := applicant.checkExisting(a.network, certificate); err != nil {
+			if err := cmp.Or(a.checkIntact(certificate), applicant.checkExisting(a.network, certificate)); err != nil {
 				return nil, err
 			}
 		default:
@@ -158,14 +158,18 @@ func (a *Authority) findReturnDeadlines(now time.Time) map[placement.Position]ti
 // listExpectedMembers returns the members that count for balance: those that are present, are about to start or may soon return.
 func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]time.Time) (expected []*identity.Certificate) {
 	isExpected, isRevoked := make(map[placement.Position]bool, len(a.members)), a.findRevoked()
+	// A table lacks both the nodes that have not started yet and those that are retired.
+	for _, position := range a.ledger.listRecent(time.Now()) {
+		isExpected[position] = true
+	}
+	for _, position := range a.ledger.Started {
+		isExpected[position] = false
+	}
 	for _, member := range a.members {
 		isExpected[member.Position] = member.State == identity.StateActive || member.State == identity.StateJoining
 	}
 	for index, certificate := range a.ledger.Certificates {
-		counts, isListed := isExpected[certificate.Position]
-		if !isListed { // A table lacks both the nodes that have not started yet and those that departed long ago.
-			counts = a.members == nil || index >= len(a.ledger.Certificates)-pendingCertificateCount
-		}
+		counts := a.members == nil || isExpected[certificate.Position]
 		if _, mayReturn := returnDeadlines[certificate.Position]; (counts || mayReturn) && !isRevoked[certificate.Position] {
 			expected = append(expected, &a.ledger.Certificates[index])
 		}

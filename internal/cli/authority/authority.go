@@ -83,6 +83,9 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 	isListed := map[identity.PublicKey]bool{}
 	for index, resident := range placement.SpreadFounders(domains, ringCount) {
 		founder := founders[index]
+		if err := (identity.Grant{Domain: resident.Domain}).Validate(); err != nil {
+			return nil, fmt.Errorf("founder %s: %w", founder.PublicKey, err)
+		}
 		if isListed[founder.PublicKey] {
 			return nil, fmt.Errorf("founder %s is listed twice", founder.PublicKey)
 		}
@@ -133,6 +136,14 @@ func (a *Authority) load() (err error) {
 		return fmt.Errorf("%s: %s is for network %s, but %s is the key of %s", a.directory, datadir.NetworkFile, a.network.Authority, keyFile, a.key.Public())
 	}
 	return a.loadLedger()
+}
+
+func (a *Authority) saveNetwork(updated identity.Network) error {
+	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
+		return err
+	}
+	a.network = &updated
+	return nil
 }
 
 // GetNetwork returns the content of the network file, which the caller must not modify.

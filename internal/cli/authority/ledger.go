@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	ledgerFile          = "ledger.json"
-	ledgerFormatVersion = 1
+	ledgerFile = "ledger.json"
+	// ledgerFormatVersion 2 may have archive files and certificates with terms. Releases up to a6acd1e would drop both, and refuse that version.
+	ledgerFormatVersion = 2
 	// maxLedgerSize holds 2 million certificates for 32 rings.
 	maxLedgerSize = 2 << 30
 )
@@ -32,6 +33,8 @@ type ledger struct {
 	Contacts []identity.Contact `json:"contacts,omitempty"`
 	// ReturnDeadlines has the end of each evicted member's ReturnPeriod, because the table of a large network lists a departure for a shorter time.
 	ReturnDeadlines map[placement.Position]time.Time `json:"return_deadlines,omitempty"`
+	// Started has the recently issued certificates that a member table has listed. A later table lacks them only once they are retired.
+	Started []placement.Position `json:"started,omitempty"`
 }
 
 // loadLedger leaves the ledger without certificates if its file is missing.
@@ -41,8 +44,8 @@ func (a *Authority) loadLedger() error {
 		a.ledger.Version = ledgerFormatVersion
 	case err != nil:
 		return err
-	case a.ledger.Version != ledgerFormatVersion && a.ledger.Version != archiveLedgerVersion:
-		return fmt.Errorf("%s: %s has format version %d, this build supports up to %d", a.directory, ledgerFile, a.ledger.Version, archiveLedgerVersion)
+	case a.ledger.Version < 1 || a.ledger.Version > ledgerFormatVersion:
+		return fmt.Errorf("%s: %s has format version %d, this build supports up to %d", a.directory, ledgerFile, a.ledger.Version, ledgerFormatVersion)
 	}
 	return nil
 }
@@ -55,7 +58,8 @@ func (a *Authority) requireLedger() error {
 }
 
 func (a *Authority) saveLedger(updated ledger) error {
-	if err := textfile.WriteJSON(filepath.Join(a.directory, ledgerFile), updated, 0o644); err != nil {
+	updated.Version = ledgerFormatVersion
+	if err := textfile.WriteLargeJSON(filepath.Join(a.directory, ledgerFile), maxLedgerSize, updated, 0o644); err != nil {
 		return err
 	}
 	a.ledger = updated
@@ -78,13 +82,15 @@ func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err 
 	var revocations []identity.Member
 	for _, member := range members {
 		index, isListed := indexes[member.Position]
-		if !isListed || updated.Certificates[index].PublicKey != member.PublicKey {
+		// A ledger from a backup may have issued the key a second certificate, which the network refuses.
+		isReissued := isListed && member.Certificate.Position == member.Position && updated.Certificates[index] != member.Certificate
+		if !isListed || isReissued || updated.Certificates[index].PublicKey != member.PublicKey {
 			if err := a.verifyMember(member); err != nil {
 				return 0, err
 			}
 			if !isListed {
 				index, updated.Certificates = len(updated.Certificates), append(updated.Certificates, member.Certificate)
-			} else if member.State == identity.StateJoining {
+			} else if member.State == identity.StateJoining && updated.Certificates[index].PublicKey != member.PublicKey {
 				continue // Of two keys with one position, only the one that the network has accepted gets past joining.
 			}
 			indexes[member.Position], updated.Certificates[index] = index, member.Certificate
@@ -92,19 +98,28 @@ func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err 
 		}
 		known, isKnown := revocationIndexes[member.Position]
 		if member.State == identity.StateRevoked && (!isKnown || a.network.Revocations[known].Signature != member.RevocationSignature) {
-			if revocation, isIssued := a.restoreRevocation(updated.Certificates[index], member.RevocationSignature); isIssued {
-				revocations = append(revocations, revocation)
+			if kind, isIssued := a.findRevocationKind(updated.Certificates[index], member.RevocationSignature); isIssued {
+				revocations = append(revocations, a.signRevocation(updated.Certificates[index], kind, revocationIndexes))
 			}
 		}
 	}
 	if contacts := drawContacts(members); len(contacts) > 0 {
 		updated.Contacts = contacts
 	}
+	updated.Started = listStarted(&updated, members, time.Now())
 	if err := a.archiveRetired(&updated, members); err != nil {
 		return 0, err
 	}
 	a.members = members
 	return restoredCount + len(revocations), errors.Join(a.saveLedger(updated), a.saveRevocations(revocations))
+}
+
+// checkIntact returns an error if a certificate of the ledger does not verify, as after an earlier release has dropped its terms.
+func (a *Authority) checkIntact(certificate identity.Certificate) error {
+	if err := certificate.Verify(a.network.Authority); err != nil {
+		return fmt.Errorf("%s has a damaged certificate of public key %s; restore that file from a backup, or pass a gateway that lists the member: %w", ledgerFile, certificate.PublicKey, err)
+	}
+	return nil
 }
 
 func (a *Authority) verifyMember(member api.Member) error {
@@ -115,6 +130,28 @@ func (a *Authority) verifyMember(member api.Member) error {
 		return fmt.Errorf("the gateway is of another network: %w", err)
 	}
 	return a.network.CheckRingCount(member.Certificate)
+}
+
+// listRecent returns the certificates whose nodes may be about to start.
+func (l *ledger) listRecent(now time.Time) (positions []placement.Position) {
+	for _, certificate := range l.Certificates[max(len(l.Certificates)-pendingCertificateCount, 0):] {
+		if fields, _ := certificate.Terms.Parse(); now.Sub(time.Unix(fields.IssuedAt, 0)) < placement.PendingPeriod {
+			positions = append(positions, certificate.Position)
+		}
+	}
+	return positions
+}
+
+// listStarted returns the recent certificates of issued that members or an earlier table has listed.
+func listStarted(issued *ledger, members []api.Member, now time.Time) []placement.Position {
+	hasStarted := make(map[placement.Position]bool, len(members))
+	for _, position := range issued.Started {
+		hasStarted[position] = true
+	}
+	for _, member := range members {
+		hasStarted[member.Position] = true
+	}
+	return slices.DeleteFunc(issued.listRecent(now), func(position placement.Position) bool { return !hasStarted[position] })
 }
 
 func drawContacts(members []api.Member) []identity.Contact {

@@ -23,8 +23,6 @@ const (
 	// archivePrefix is followed by the SHA-256 of the file, which is a CBOR array of archiveFileCapacity certificates.
 	archivePrefix       = "ledger-"
 	archiveFileCapacity = 4096
-	// archiveLedgerVersion is the format version of a ledger with archive files.
-	archiveLedgerVersion = 2
 	// maxSearchedCount bounds the values for which searching the bytes of a file is faster than decoding it.
 	maxSearchedCount = 32
 )
@@ -53,7 +51,7 @@ func (a *Authority) archiveRetired(updated *ledger, members []api.Member) error 
 		if err := textfile.Write(filepath.Join(a.directory, name), content, 0o644); err != nil {
 			return err
 		}
-		updated.Version, updated.ArchiveFiles = archiveLedgerVersion, append(slices.Clip(updated.ArchiveFiles), name)
+		updated.ArchiveFiles = append(slices.Clip(updated.ArchiveFiles), name)
 		for _, certificate := range batch {
 			isArchived[certificate.Position] = true
 		}

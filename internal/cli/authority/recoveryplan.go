@@ -70,11 +70,19 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 			leasedCount++
 		}
 	}
+	isKeyRunning := map[identity.PublicKey]bool{}
+	for _, certificate := range input.Certificates {
+		if _, isRunning := reports[certificate.Position]; isRunning {
+			isKeyRunning[certificate.PublicKey] = true
+		}
+	}
 	statements := identity.NewStatementSet(input.Network.Statements)
 	for _, certificate := range input.Certificates {
 		position := certificate.Position
 		switch report, isRunning := reports[position]; {
 		case isGone[position]:
+		case !isRunning && isKeyRunning[certificate.PublicKey] && !isKeyRevoked[certificate.PublicKey]:
+			// The key's node has answered at another position. A revocation of this unused certificate would exclude it.
 		case !isRunning:
 			plan.Body.Others, plan.Silent = append(plan.Body.Others, position), append(plan.Silent, position)
 			if len(addresses[position]) > 0 {

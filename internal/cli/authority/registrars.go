@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -50,12 +51,42 @@ func (a *Authority) PlanRegistrarRevocation(
 			return statement, nil, fmt.Errorf("the ledger has no certificate of registrar %s with the position or public key %.80q", registrar, name)
 		}
 	}
+	statement = a.signRegistrarRevocation(registrar, kept, now)
+	return statement, targets, statement.Verify(a.network.Authority)
+}
+
+func (a *Authority) signRegistrarRevocation(registrar identity.PublicKey, kept []identity.Certificate, now time.Time) identity.Statement {
 	sequence := uint64(now.Unix())
-	if previous := statements.Find(identity.KindRegistrarRevocation, registrar); previous != nil {
+	if previous := a.GetStatements().Find(identity.KindRegistrarRevocation, registrar); previous != nil {
 		sequence = max(sequence, previous.Sequence+1)
 	}
-	statement = identity.NewRootIssuer(a.key).SignStatement(identity.KindRegistrarRevocation, registrar, sequence, identity.EncodeKeptCertificates(kept))
-	return statement, targets, statement.Verify(a.network.Authority)
+	return identity.NewRootIssuer(a.key).SignStatement(identity.KindRegistrarRevocation, registrar, sequence, identity.EncodeKeptCertificates(kept))
+}
+
+// RevokeStolenRegistrars saves and returns a statement for each present or former registrar that one of revocations declares stolen.
+// It voids the certificates of that key that the ledger lacks, so it requires a table from ImportMembers. An earlier such statement stays.
+func (a *Authority) RevokeStolenRegistrars(revocations []identity.Member, now time.Time) (voiding []identity.Statement, _ error) {
+	if a.members == nil {
+		return nil, errors.New("no member table is imported")
+	}
+	statements := a.GetStatements()
+	for index := range revocations {
+		key := revocations[index].Certificate.PublicKey
+		if !revocations[index].GetRevocationKind().IsStolen() || statements.Find(identity.KindRegistrar, key) == nil {
+			continue
+		}
+		if earlier := statements.Find(identity.KindRegistrarRevocation, key); earlier != nil && len(earlier.Body) > 0 {
+			voiding = append(voiding, *earlier)
+			continue
+		}
+		certificates, err := a.listCertificates()
+		if err != nil {
+			return nil, err
+		}
+		isOfOtherIssuer := func(certificate identity.Certificate) bool { return certificate.GetIssuer(a.network.Authority) != key }
+		voiding = append(voiding, a.signRegistrarRevocation(key, slices.DeleteFunc(slices.Clone(certificates), isOfOtherIssuer), now))
+	}
+	return voiding, a.SaveStatements(voiding...)
 }
 
 // ImportCertificates verifies those of certificates whose positions the ledger lacks, and adds them.

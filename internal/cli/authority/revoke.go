@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,8 +12,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
-	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
-	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
 
@@ -40,14 +37,22 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 	for _, target := range targets {
 		certificates := issued[strings.ToLower(target)]
 		if len(certificates) == 0 {
-			return nil, fmt.Errorf("no issued certificate has the position or public key %.80q; if %s is out of date, pass --gateway", target, ledgerFile)
+			return nil, a.describeUnknownTarget(target)
 		}
 		for _, certificate := range certificates {
-			merged := kind
-			if index, found := indexes[certificate.Position]; found {
-				merged = merged.Merge(a.network.Revocations[index].GetRevocationKind())
+			if err := a.checkIntact(certificate); err != nil {
+				return nil, err
 			}
-			revocations, isRevoked[certificate.Position] = append(revocations, identity.NewRevocation(a.key, certificate, merged)), true
+			revocations, isRevoked[certificate.Position] = append(revocations, a.signRevocation(certificate, kind, indexes)), true
+		}
+	}
+	for _, revocation := range revocations {
+		key := revocation.Certificate.PublicKey
+		for _, other := range issued[key.String()] {
+			if !isRevoked[other.Position] {
+				return nil, fmt.Errorf("a revocation of position %s excludes its public key %s, and so also the member at position %s; "+
+					"leave the first out, or name the public key to revoke both", revocation.Position(), key, other.Position)
+			}
 		}
 	}
 	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations), a.checkFinishedLeaves(revocations)); err != nil {
@@ -57,6 +62,24 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 		return nil, err
 	}
 	return revocations, nil
+}
+
+// signRevocation returns a revocation that states kind, and whatever the network file states for certificate. indexes is from indexRevocations.
+func (a *Authority) signRevocation(certificate identity.Certificate, kind identity.RevocationKind, indexes map[placement.Position]int) identity.Member {
+	if index, found := indexes[certificate.Position]; found {
+		kind = kind.Merge(a.network.Revocations[index].GetRevocationKind())
+	}
+	return identity.NewRevocation(a.key, certificate, kind)
+}
+
+func (a *Authority) describeUnknownTarget(target string) error {
+	advice := ""
+	if err := new(identity.PublicKey).UnmarshalText([]byte(target)); err != nil {
+		advice = `; expected all 64 hexadecimal digits, as "fenwick network status --json" prints them`
+	} else if a.members == nil {
+		advice = fmt.Sprintf("; if %s is out of date, pass --gateway", ledgerFile)
+	}
+	return fmt.Errorf("no issued certificate has the position or public key %.80q%s", target, advice)
 }
 
 // checkRemainingCertificates returns an error unless every ring has a close group's number of certificates that are not revoked.
@@ -241,15 +264,15 @@ func (a *Authority) checkFinishedLeaves(revocations []identity.Member) error {
 		"or pass --force if they may have rejoined: %s", len(left), strings.Join(left, " "))
 }
 
-// restoreRevocation returns the revocation of certificate that has signature, and false if this authority has issued none.
+// findRevocationKind returns the kind of the revocation of certificate that has signature, and false if this authority has issued none.
 // Ed25519 is deterministic, so signing it again gives the same signature.
-func (a *Authority) restoreRevocation(certificate identity.Certificate, signature identity.Signature) (identity.Member, bool) {
+func (a *Authority) findRevocationKind(certificate identity.Certificate, signature identity.Signature) (identity.RevocationKind, bool) {
 	for _, kind := range identity.RevocationKinds {
-		if revocation := identity.NewRevocation(a.key, certificate, kind); revocation.Signature == signature {
-			return revocation, true
+		if identity.NewRevocation(a.key, certificate, kind).Signature == signature {
+			return kind, true
 		}
 	}
-	return identity.Member{}, false
+	return 0, false
 }
 
 // indexRevocations returns the index of each position in the revocations of the network file.
@@ -276,11 +299,7 @@ func (a *Authority) saveRevocations(revocations []identity.Member) error {
 	if !isChanged {
 		return nil
 	}
-	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
-		return err
-	}
-	a.network = &updated
-	return nil
+	return a.saveNetwork(updated)
 }
 
 func (a *Authority) findRevoked() map[placement.Position]bool {

@@ -3,13 +3,10 @@ package authority
 import (
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
-	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 // The default limits of a registrar's delegation.
@@ -37,11 +34,7 @@ func (a *Authority) SaveStatements(statements ...identity.Statement) error {
 	}
 	updated := *a.network
 	updated.Version, updated.Statements = identity.CurrentNetworkVersion, merged.ListAll()
-	if err := textfile.WriteJSON(filepath.Join(a.directory, datadir.NetworkFile), updated, 0o644); err != nil {
-		return err
-	}
-	a.network = &updated
-	return nil
+	return a.saveNetwork(updated)
 }
 
 // RaiseFeatureLevel signs and saves the statement that the network has level.

@@ -9,6 +9,8 @@ const (
 	// ReturnPeriod is how long after its eviction a member is expected to return with its disk. A later returner finds one newcomer
 	// beside it on most rings, whose disk then limits every return of either. See journal/decisions/late-surplus.md.
 	ReturnPeriod = 7 * 24 * time.Hour
+	// PendingPeriod is how long after its admission a node is expected to start. It does not scale with the network's hour.
+	PendingPeriod = 24 * time.Hour
 	// balancedPrefixSize is the number of bytes of a position that balance decides.
 	balancedPrefixSize = 8
 )

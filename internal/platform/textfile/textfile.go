@@ -77,11 +77,19 @@ func Write(path string, content []byte, mode os.FileMode) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// WriteJSON is Write for the indented JSON form of value.
+// WriteJSON is Write for the indented JSON form of value. It writes no file that ReadJSON would refuse for its size.
 func WriteJSON[T any](path string, value T, mode os.FileMode) error {
+	return WriteLargeJSON(path, MaxSize, value, mode)
+}
+
+// WriteLargeJSON is WriteJSON for a file of up to maxSize bytes.
+func WriteLargeJSON[T any](path string, maxSize int64, value T, mode os.FileMode) error {
 	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return Write(path, append(content, '\n'), mode)
+	if content = append(content, '\n'); int64(len(content)) > maxSize {
+		return fmt.Errorf("write %s: %d bytes exceed the limit of %d, so the file is unchanged", path, len(content), maxSize)
+	}
+	return Write(path, content, mode)
 }

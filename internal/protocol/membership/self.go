@@ -32,6 +32,8 @@ type ownRecordWriter struct {
 func (w *ownRecordWriter) initializeSelf(certificate identity.Certificate, shouldRejoin bool) error {
 	if own := w.directory.getSelf(); own == nil {
 		w.signSelf(identity.Member{Certificate: certificate, Incarnation: w.directory.table.Generation.GetFounderIncarnation() + 1, State: identity.StateJoining})
+	} else if own.Certificate != certificate && own.Certificate.PublicKey == certificate.PublicKey {
+		return errors.New(`the certificate file is not the one with which this node joined; "fenwick admit --gateway" for its public key prints that one`)
 	} else if own.Certificate != certificate {
 		return errors.New(describePositionConflict(w.position, own.Certificate.PublicKey))
 	}

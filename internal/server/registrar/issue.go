@@ -10,11 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
-// Up to maxPendingCount certificates of the last pendingPeriod count for balance although their nodes have not started.
-const (
-	maxPendingCount = 1000
-	pendingPeriod   = 24 * time.Hour
-)
+// Up to maxPendingCount certificates of the last placement.PendingPeriod count for balance although their nodes have not started.
+const maxPendingCount = 1000
 
 // issuance is what the registrar's next certificate depends on.
 type issuance struct {
@@ -111,7 +108,7 @@ func (s *Service) listExpectedMembers(next *issuance) (expected []*identity.Cert
 	for _, certificate := range next.latest {
 		fields, _ := certificate.Terms.Parse()
 		isKnown := s.config.Table.FindSender(certificate.PublicKey) != nil || s.config.Table.IsKeyRevoked(certificate.PublicKey)
-		if !isKnown && next.issuedAt.Sub(time.Unix(fields.IssuedAt, 0)) < pendingPeriod {
+		if !isKnown && next.issuedAt.Sub(time.Unix(fields.IssuedAt, 0)) < placement.PendingPeriod {
 			expected = append(expected, &certificate)
 		}
 	}

@@ -1,0 +1,8 @@
+# K147: a recovery revoked a running member
+
+- **Found by** a model that did not write the code, with `unused_certificate_revokes_running_member.py`.
+- **Cause.** A `join` that is repeated with another code gives one key two certificates. The recovery listed the unused one as silent. The command revoked positions, and the network excludes keys.
+- **Fix.** A recovery omits a silent certificate whose key has answered at another position: that key's data directory is the one that answered. `revoke` refuses a position if its key has another that is neither named nor revoked.
+- **Not built.** One registrar could refuse a key of its own ledger, but that would block the repetition, and two issuers would still give two certificates.
+- **Limit.** If both certificates are silent and the member starts later, the unused one keeps missing keys at 503 until another recovery.
+- **Test.** `TestUnusedCertificateExcludesNoRunningMember`, with two mutations.
