@@ -6,7 +6,7 @@ func init() {
 			{"core/placement/layout.go", ".WithOwner(newcomer.PublicKey)", ""},
 		}},
 		{"revocation restored without its signature", detectByTest("cli/authority", "TestLedgerIsRebuiltFromMembers"), []edit{
-			{"cli/authority/revoke.go", "kind).Signature == signature", "true"},
+			{"cli/authority/revoke.go", "identity.NewRevocation(a.key, certificate, kind).Signature == signature", "true"},
 		}},
 		{"no verification of ring prefixes", detectByTest("core/identity", "TestSignaturesCoverRingPrefixes"), []edit{
 			{"core/identity/certificate.go", "c != c.WithoutRings() &&", "false &&"},
