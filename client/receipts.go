@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,15 +17,20 @@ import (
 // ErrInvalidReceipt reports a receipt that is malformed, altered or from another network.
 var ErrInvalidReceipt = receipt.ErrInvalid
 
+// ErrReceiptNotNotarized reports a receipt with valid signatures, of which no notary has stated that they were by the records' close groups.
+// Any WriteQuorum past or present members could have made such a receipt. The functions that return it also return their result.
+var ErrReceiptNotNotarized = receipt.ErrNotNotarized
+
 type (
 	// Receipt has the holders' dated signatures for its Records, and their Certificates. Its JSON form is a receipt file.
 	Receipt = receipt.Document
-	// ReceiptVerdict has the time by which a record was saved (SavedBy), and its SignerCount.
+	// ReceiptVerdict has the time by which a record was saved (SavedBy), its SignerCount and its NotaryCount.
 	ReceiptVerdict = receipt.Verdict
 )
 
 // GetReceipt has the holders of the saved records keys sign for them now. Receipt.Records is parallel to keys.
-// It returns an error wrapping ErrUnavailable unless WriteQuorum holders of every record have signed.
+// It returns an error wrapping ErrUnavailable unless WriteQuorum holders of every record have signed, and
+// the receipt with one wrapping ErrReceiptNotNotarized unless a notary has countersigned every record.
 func (c *Client) GetReceipt(ctx context.Context, keys ...Key) (Receipt, error) {
 	var merged Receipt
 	recordByKey, hasCertificate := map[Key]receipt.Record{}, map[Position]bool{}
@@ -43,7 +49,13 @@ func (c *Client) GetReceipt(ctx context.Context, keys ...Key) (Receipt, error) {
 		}
 		var failed []receipt.Record
 		for _, item := range document.Records {
-			if recordByKey[item.Key] = item; item.Error != "" {
+			previous := recordByKey[item.Key]
+			switch isSigned := len(previous.Signatures) > 0; {
+			case item.Error == "":
+				if recordByKey[item.Key] = item; item.NotaryError != "" && !isSigned {
+					pending = append(pending, item.Key) // It gets a second request, in case its group was changing.
+				}
+			case !isSigned:
 				failed = append(failed, item)
 			}
 		}
@@ -58,10 +70,14 @@ func (c *Client) GetReceipt(ctx context.Context, keys ...Key) (Receipt, error) {
 			pending = append(pending, item.Key)
 		}
 	}
+	var err error
 	for _, key := range keys {
-		merged.Records = append(merged.Records, recordByKey[key])
+		item := recordByKey[key]
+		if merged.Records = append(merged.Records, item); len(item.Countersignatures) == 0 && err == nil {
+			err = fmt.Errorf("%w: record %s: %s", ErrReceiptNotNotarized, key, cmp.Or(item.NotaryError, "the gateway's release asks no notary"))
+		}
 	}
-	return merged, nil
+	return merged, err
 }
 
 func (c *Client) requestReceipts(ctx context.Context, keys []Key) (Receipt, error) {
@@ -76,24 +92,26 @@ func (c *Client) requestReceipts(ctx context.Context, keys []Key) (Receipt, erro
 	return document, err
 }
 
-// VerifyReceipt checks document offline against the content of a network file. The result is parallel to its Records.
-func VerifyReceipt(networkFile []byte, document Receipt) ([]ReceiptVerdict, error) {
+// VerifyReceipt checks a receipt offline against the content of a network file, as "fenwick receipt verify" does. A receipt file may
+// continue in further documents, one per line. The result is parallel to the Records of all of them.
+func VerifyReceipt(networkFile []byte, document Receipt, further ...Receipt) ([]ReceiptVerdict, error) {
 	network, err := identity.ParseNetwork(bytes.TrimPrefix(networkFile, []byte("\ufeff")))
 	if err != nil {
 		return nil, err
 	}
-	verifier := receipt.NewVerifier(network)
-	if err := verifier.AddDocument(&document); err != nil {
+	file, err := receipt.VerifyFile(network, func(yield func(*Receipt, error) bool) {
+		for _, next := range append([]Receipt{document}, further...) {
+			if !yield(&next, nil) {
+				return
+			}
+		}
+	})
+	if file == nil {
 		return nil, err
 	}
-	if len(document.Records) == 0 {
-		return nil, fmt.Errorf("%w: it has no records", ErrInvalidReceipt)
+	verdicts := make([]ReceiptVerdict, len(file.Records))
+	for index, item := range file.Records {
+		verdicts[index] = item.Verdict
 	}
-	verdicts := make([]ReceiptVerdict, len(document.Records))
-	for index := range document.Records {
-		if verdicts[index], err = verifier.VerifyRecord(&document.Records[index]); err != nil {
-			return nil, err
-		}
-	}
-	return verdicts, nil
+	return verdicts, err
 }

@@ -10,15 +10,22 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newReceiptCommand) }
 
+func addReceiptFlags(command *cobra.Command) *archive.ReceiptOptions {
+	options := &archive.ReceiptOptions{}
+	command.Flags().BoolVar(&options.AllowsUnnotarized, "allow-unnotarized", false, "write the receipt even if no notary countersigns it")
+	return options
+}
+
 // bindDepositCommand is bindArchiveCommand with the flag --receipt, for a command that prints a manifest or a CID.
 func bindDepositCommand(command *cobra.Command, run func(*client.Client, archive.Console, []string) error) *cobra.Command {
-	receiptPath := command.Flags().String("receipt", "", "write the holders' dated signatures to the new `FILE`, for \"fenwick receipt verify\"")
+	options := addReceiptFlags(command)
+	command.Flags().StringVar(&options.Path, "receipt", "", "write the holders' dated signatures to the new `FILE`, for \"fenwick receipt verify\"")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
 		deposit := func(console archive.Console) error { return run(gateway, console, arguments) }
-		if *receiptPath == "" {
+		if options.Path == "" {
 			return deposit(console)
 		}
-		return archive.DepositWithReceipt(command.Context(), gateway, console, *receiptPath, deposit)
+		return archive.DepositWithReceipt(command.Context(), gateway, console, *options, deposit)
 	})
 }
 
@@ -34,10 +41,11 @@ func newReceiptCreateCommand() *cobra.Command {
 		Short: "Get a receipt, dated now, for an earlier deposit",
 		Args:  cobra.ExactArgs(1),
 	}
-	receiptPath := command.Flags().StringP("output", "o", "", "the new `RECEIPT` file")
+	options := addReceiptFlags(command)
+	command.Flags().StringVarP(&options.Path, "output", "o", "", "the new `RECEIPT` file")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
-		return archive.CreateReceipt(command.Context(), gateway, console, arguments[0], *receiptPath)
+		return archive.CreateReceipt(command.Context(), gateway, console, arguments[0], *options)
 	})
 }
 
@@ -45,10 +53,10 @@ func newReceiptVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --network FILE RECEIPT [--file PATH]...",
 		Short: "Check a receipt offline, and optionally that it covers local files",
-		Long: `Check that 5 members of the network have signed each record of RECEIPT and, for a tree, that no block is missing.
-Print the time by which they had. RECEIPT may be "-". Nothing is sent anywhere.
+		Long: `Check that 5 members of the network have signed each record of RECEIPT, that a notary states that they were its close group
+and, for a tree, that no block is missing. Print the time by which they had signed. RECEIPT may be "-". Nothing is sent anywhere.
 
-Exit status: 0 if the whole receipt is valid and covers every --file, 1 otherwise.`,
+Exit status: 0 if the whole receipt is valid, is notarized and covers every --file, 1 otherwise.`,
 		Example: "  fenwick receipt verify --network network.json filing.receipt --file filing.pdf",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -56,6 +64,7 @@ Exit status: 0 if the whole receipt is valid and covers every --file, 1 otherwis
 	networkPath := command.Flags().String("network", "", "the trusted network `FILE`")
 	cobra.CheckErr(command.MarkFlagRequired("network"))
 	command.Flags().StringArrayVar(&options.LocalPaths, "file", nil, "a file or directory at `PATH` that the receipt must cover")
+	command.Flags().BoolVar(&options.AllowsUnnotarized, "allow-unnotarized", false, "accept signatures without a notary's, which any 5 past or present members could have made")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, "for a tree, the value that \"fenwick import\" had")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.Network, err = datadir.ReadNetwork(*networkPath); err != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
-	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
 const (
@@ -117,7 +116,7 @@ func probeNetwork(ctx context.Context, connection *client.Client) ([]api.Member,
 func importNetworkLogs(
 	command *cobra.Command, connection *client.Client, issuer *authority.Authority, members []api.Member, reports []api.ProcessReport,
 ) {
-	notaries := networklog.ListNotaries(issuer.GetNetwork(), issuer.GetStatements())
+	notaries := identity.ListNotaries(issuer.GetNetwork(), issuer.GetStatements())
 	for _, member := range members {
 		isReported := func(report api.ProcessReport) bool { return report.Position == member.Position }
 		if !slices.Contains(notaries, member.PublicKey) || !slices.ContainsFunc(reports, isReported) {

@@ -51,4 +51,4 @@ So an upload costs 1 to 9% more by the medians. That covers every change since a
 
 ## Not covered
 
-The verifier cannot tell whether the signers were the close group. The notaries' network logs could show that, as they do for deletions.
+At first the verifier could not tell whether the signers were the close group. [K116](../bugs/k116-forged-receipts.md) added the notaries' countersignatures.

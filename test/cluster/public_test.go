@@ -95,6 +95,11 @@ func TestPublicGateway(t *testing.T) {
 	requireNoError(t, err)
 	_, err = client.VerifyReceipt(networkFile, receipt)
 	requireNoError(t, err)
+	incomplete := receipt
+	incomplete.Root = "bafybeiczsscdsbs7ffqz55asqdf3smv6klcw3gofszvwlyarci47bgf354"
+	if _, err := client.VerifyReceipt(networkFile, incomplete); !errors.Is(err, client.ErrInvalidReceipt) {
+		t.Errorf("VerifyReceipt() = %v for a tree without its blocks, expected %v", err, client.ErrInvalidReceipt)
+	}
 	receipt.Records[0].Size++
 	if _, err := client.VerifyReceipt(networkFile, receipt); !errors.Is(err, client.ErrInvalidReceipt) {
 		t.Errorf("VerifyReceipt() = %v for an altered size, expected %v", err, client.ErrInvalidReceipt)

@@ -27,7 +27,7 @@ func init() {
 		{"a stolen key counts", detectInVerifier("two stolen keys"), []edit{{verifier, "if !known.isExcluded", "if true"}}},
 		{"the earliest signer dates a receipt", detectInVerifier("unchanged"), []edit{{verifier, "times[quorum.Write-1]", "times[0]"}}},
 		{"a tree's receipt may omit links", detectByTest("cli/archive", "TestReceiptOfTreeCoversEveryBlock"), []edit{
-			{"cli/archive/receiptverify.go", "record.ComputeKey(item.block) != key", "item.size > 1<<30"},
+			{"core/receipt/file.go", "record.ComputeKey(item.block) != key", "item.Size > 1<<30"},
 		}},
 		{"a default nginx is a client on loopback", detectInGateway("TestHTTP10IsNoLoopbackClient"), []edit{
 			{"server/gateway/access.go", "!r.ProtoAtLeast(1, 1) || ", ""},

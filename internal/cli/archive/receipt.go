@@ -20,6 +20,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
+	"github.com/fenwick-commons/fenwick/internal/core/blocklinks"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
@@ -28,18 +29,26 @@ import (
 // blockReadConcurrency is the number of a tree's blocks with links that are read at once, if they are too large for a batch.
 const blockReadConcurrency = 16
 
-// DepositWithReceipt runs deposit, which prints a manifest or a CID, and then writes the receipt for that to receiptPath.
-func DepositWithReceipt(ctx context.Context, gateway *client.Client, console Console, receiptPath string, deposit func(Console) error) error {
-	if err := checkReceiptPath(receiptPath); err != nil {
+// ReceiptOptions configures the creation of a receipt.
+type ReceiptOptions struct {
+	// Path is that of the new file.
+	Path string
+	// AllowsUnnotarized writes the receipt even if no notary countersigns it.
+	AllowsUnnotarized bool
+}
+
+// DepositWithReceipt runs deposit, which prints a manifest or CIDs, and then writes the receipt for that.
+func DepositWithReceipt(ctx context.Context, gateway *client.Client, console Console, options ReceiptOptions, deposit func(Console) error) error {
+	if err := checkReceiptPath(options.Path); err != nil {
 		return err
 	}
 	var results bytes.Buffer
 	if err := deposit(Console{Stdout: console.Stdout, Stderr: console.Stderr, ResultCopy: &results}); err != nil {
 		return fmt.Errorf("%w; no receipt was written", err)
 	}
-	err := writeReceipt(ctx, gateway, console, receiptPath, func(writer *receiptWriter) error {
-		if root, err := cid.Decode(strings.TrimSpace(results.String())); err == nil {
-			return writer.addTree(root)
+	err := writeReceipt(ctx, gateway, console, options, func(writer *receiptWriter) error {
+		if roots := parseRoots(results.String()); roots != nil {
+			return writer.addTrees(roots...)
 		}
 		return manifest.Read(&results, "the output", writer.addEntry)
 	})
@@ -49,21 +58,36 @@ func DepositWithReceipt(ctx context.Context, gateway *client.Client, console Con
 	return nil
 }
 
-// CreateReceipt writes the receipt for source, which is a manifest's path, "CID" or "CID/PATH", to receiptPath.
-func CreateReceipt(ctx context.Context, gateway *client.Client, console Console, source, receiptPath string) error {
-	if err := checkReceiptPath(receiptPath); err != nil {
+// parseRoots returns nil unless each line of output is a CID.
+func parseRoots(output string) (roots []cid.Cid) {
+	for line := range strings.Lines(output) {
+		root, err := cid.Decode(strings.TrimSpace(line))
+		if err != nil {
+			return nil
+		}
+		roots = append(roots, root)
+	}
+	return roots
+}
+
+// CreateReceipt writes the receipt for source, which is a manifest's path, "CID" or "CID/PATH".
+func CreateReceipt(ctx context.Context, gateway *client.Client, console Console, source string, options ReceiptOptions) error {
+	if err := checkReceiptPath(options.Path); err != nil {
 		return err
 	}
-	return writeReceipt(ctx, gateway, console, receiptPath, func(writer *receiptWriter) error {
+	return writeReceipt(ctx, gateway, console, options, func(writer *receiptWriter) error {
 		root, names, err := tree.ParsePath(trimSource(source))
 		if err != nil {
 			return readManifest(source, writer.addEntry)
+		}
+		if len(names) == 0 { // The tree need not be UnixFS.
+			return writer.addTrees(root)
 		}
 		entry, err := tree.Resolve(ctx, gateway.Get, root, names...)
 		if err != nil {
 			return err
 		}
-		return writer.addTree(entry.CID)
+		return writer.addTrees(entry.CID)
 	})
 }
 
@@ -84,15 +108,16 @@ func checkReceiptPath(path string) error {
 	return nil
 }
 
-// writeReceipt creates the file at path only if every record that addRecords adds has been signed.
-func writeReceipt(ctx context.Context, gateway *client.Client, console Console, path string, addRecords func(*receiptWriter) error) error {
+// writeReceipt creates the file only if every record that addRecords adds has been signed and, by default, countersigned.
+func writeReceipt(ctx context.Context, gateway *client.Client, console Console, options ReceiptOptions, addRecords func(*receiptWriter) error) error {
+	path := options.Path
 	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
 		_ = os.Remove(path) // createFileAt reports a file that remains.
 	}
 	writer := &receiptWriter{
 		gateway: gateway, pipeline: newPipeline(ctx, maxConcurrentWindows), batchSlots: semaphore.NewWeighted(maxConcurrentBatches),
-		hasCertificate: map[client.Position]bool{},
-		progress:       startProgress(console, "receipt", false, func() int64 { return -1 }),
+		hasCertificate: map[client.Position]bool{}, allowsUnnotarized: options.AllowsUnnotarized,
+		progress: startProgress(console, "receipt", false, func() int64 { return -1 }),
 	}
 	err := createFileAt(path, func(output io.Writer) error {
 		writer.encoder = json.NewEncoder(output)
@@ -105,7 +130,12 @@ func writeReceipt(ctx context.Context, gateway *client.Client, console Console, 
 		}
 		return err
 	})
-	if err == nil {
+	if errors.Is(err, client.ErrReceiptNotNotarized) {
+		return fmt.Errorf("%w; try again later, or add --allow-unnotarized for the holders' signatures alone", err)
+	} else if err == nil {
+		if writer.unnotarizedCount > 0 {
+			writer.progress.printMessage("%d records are not notarized, so \"fenwick receipt verify\" needs --allow-unnotarized", writer.unnotarizedCount)
+		}
 		writer.progress.finish(fmt.Sprintf("receipt for %d records written to %q", writer.recordCount, path))
 	}
 	return err
@@ -113,20 +143,21 @@ func writeReceipt(ctx context.Context, gateway *client.Client, console Console, 
 
 // receiptWriter writes the records in the order of their addition, in documents of receipt.MaxKeyCount.
 type receiptWriter struct {
-	gateway    *client.Client
-	progress   *progress
-	pipeline   *pipeline
-	batchSlots *semaphore.Weighted
-	// root goes into the next document.
-	root string
+	gateway           *client.Client
+	progress          *progress
+	pipeline          *pipeline
+	batchSlots        *semaphore.Weighted
+	allowsUnnotarized bool
+	// roots go into the next document.
+	roots []string
 	// pending is the current window, whose blocks have pendingBytes.
 	pending                   []receipt.Record
 	pendingBytes, windowCount int
 
 	// Only the pipeline's report step uses the fields below.
-	encoder        *json.Encoder
-	hasCertificate map[client.Position]bool
-	recordCount    int
+	encoder                       *json.Encoder
+	hasCertificate                map[client.Position]bool
+	recordCount, unnotarizedCount int
 }
 
 func (w *receiptWriter) addEntry(entry manifest.Entry) error {
@@ -141,11 +172,16 @@ func (w *receiptWriter) addRecord(item receipt.Record) error {
 	return w.submitPending()
 }
 
-// addTree adds every block under root, with the content of those that can have links.
-func (w *receiptWriter) addTree(root cid.Cid) error {
-	w.root = root.String()
+// addTrees adds every block under roots, with the content of those that can have links.
+func (w *receiptWriter) addTrees(roots ...cid.Cid) error {
+	for _, root := range roots {
+		// A tree that is wholly inside its CID has no record to sign.
+		if records, err := blocklinks.ExpandInline([]cid.Cid{root}); err != nil || len(records) > 0 {
+			w.roots = append(w.roots, root.String())
+		}
+	}
 	source, readSlots := newSource(w.gateway), semaphore.NewWeighted(blockReadConcurrency)
-	return walkBreadthFirst(root, func(ids []cid.Cid) ([][]byte, error) {
+	return receipt.WalkBreadthFirst(roots, func(ids []cid.Cid) ([][]byte, error) {
 		records, blocks := make([]receipt.Record, len(ids)), make([][]byte, len(ids))
 		group, ctx := errgroup.WithContext(w.pipeline.ctx)
 		for index, id := range ids {
@@ -181,37 +217,12 @@ func fetchAnySize(ctx context.Context, source tree.Source, readSlots *semaphore.
 	return source.Fetch(ctx, key)
 }
 
-// walkBreadthFirst passes each distinct CID at and under root to getBlocks, in batches. The content of a raw block may be nil.
-func walkBreadthFirst(root cid.Cid, getBlocks func([]cid.Cid) ([][]byte, error)) error {
-	isQueued := map[cid.Cid]bool{root: true}
-	for queue := []cid.Cid{root}; len(queue) > 0; {
-		batch := queue[:min(len(queue), receipt.MaxKeyCount)]
-		queue = queue[len(batch):]
-		blocks, err := getBlocks(batch)
-		if err != nil {
-			return err
-		}
-		for index, id := range batch {
-			children, err := tree.ListChildren(id, blocks[index])
-			if err != nil {
-				return err
-			}
-			for _, child := range children {
-				if !isQueued[child] {
-					isQueued[child], queue = true, append(queue, child)
-				}
-			}
-		}
-	}
-	return nil
-}
-
 func (w *receiptWriter) submitPending() error {
-	records, root := w.pending, w.root
+	records, roots := w.pending, w.roots
 	if len(records) == 0 {
 		return nil
 	}
-	w.pending, w.pendingBytes, w.root, w.windowCount = nil, 0, "", w.windowCount+1
+	w.pending, w.pendingBytes, w.roots, w.windowCount = nil, 0, nil, w.windowCount+1
 	var signed []client.Receipt
 	return w.pipeline.submit(func(ctx context.Context) (err error) {
 		keys := make([]client.Key, len(records))
@@ -220,12 +231,15 @@ func (w *receiptWriter) submitPending() error {
 		}
 		signed, err = requestInKeyOrder(ctx, w.batchSlots, keys, w.requestSignatures)
 		return err
-	}, func() error { return w.writeDocuments(root, records, signed) })
+	}, func() error { return w.writeDocuments(roots, records, signed) })
 }
 
 // requestSignatures returns, for each of keys, a document with that one record and the certificates of the whole response.
 func (w *receiptWriter) requestSignatures(ctx context.Context, keys []client.Key) ([]client.Receipt, error) {
 	document, err := w.gateway.GetReceipt(ctx, keys...)
+	if w.allowsUnnotarized && errors.Is(err, client.ErrReceiptNotNotarized) {
+		err = nil
+	}
 	signed := slices.Repeat([]client.Receipt{document}, len(document.Records))
 	for index := range signed {
 		signed[index].Records = document.Records[index : index+1]
@@ -235,13 +249,18 @@ func (w *receiptWriter) requestSignatures(ctx context.Context, keys []client.Key
 }
 
 // writeDocuments writes records with the signatures in signed, which is parallel to them.
-func (w *receiptWriter) writeDocuments(root string, records []receipt.Record, signed []client.Receipt) error {
-	for first := 0; first < len(records); first, root = first+receipt.MaxKeyCount, "" {
-		document := client.Receipt{Version: signed[first].Version, Network: signed[first].Network, Root: root, Certificates: []identity.Certificate{}}
+func (w *receiptWriter) writeDocuments(roots []string, records []receipt.Record, signed []client.Receipt) error {
+	for first := 0; first < len(records); first, roots = first+receipt.MaxKeyCount, nil {
+		document := client.Receipt{Version: signed[first].Version, Network: signed[first].Network, Certificates: []identity.Certificate{}}
+		if len(roots) > 0 {
+			document.Root, document.OtherRoots = roots[0], roots[1:]
+		}
 		for index := first; index < min(first+receipt.MaxKeyCount, len(records)); index++ {
 			item := signed[index].Records[0]
 			item.Name, item.Block = records[index].Name, records[index].Block
-			document.Records = append(document.Records, item)
+			if document.Records = append(document.Records, item); len(item.Countersignatures) == 0 {
+				w.unnotarizedCount++
+			}
 			for _, certificate := range signed[index].Certificates {
 				if !w.hasCertificate[certificate.Position] {
 					w.hasCertificate[certificate.Position], document.Certificates = true, append(document.Certificates, certificate)

@@ -11,19 +11,16 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
 )
 
-var fakeNetwork = &identity.Network{Authority: fakenode.Authority.Public()}
-
 // expectVerification verifies the receipt at path, and expects expectedText in the output or in the error.
 func (f *fixture) expectVerification(t *testing.T, path string, isValid bool, expectedText string, localPaths ...string) {
 	t.Helper()
-	err := VerifyReceipt(t.Context(), f.resetConsole(), path, VerifyReceiptOptions{Network: fakeNetwork, LocalPaths: localPaths})
+	err := VerifyReceipt(t.Context(), f.resetConsole(), path, VerifyReceiptOptions{Network: fakenode.Network, LocalPaths: localPaths})
 	if actual := f.stdout.String() + fmt.Sprint(err); (err == nil) != isValid || !strings.Contains(actual, expectedText) {
 		t.Errorf("VerifyReceipt(%q, %q) gave %.500q, expected validity %t and %q", path, localPaths, actual, isValid, expectedText)
 	}
@@ -38,7 +35,7 @@ func TestReceiptOfPut(t *testing.T) {
 	put := func(console Console) error {
 		return Put(t.Context(), f.gateway, console, []string{"files"}, putOptions)
 	}
-	must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), "receipt", put))
+	must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: "receipt"}, put))
 	f.expectVerification(t, "receipt", true, fmt.Sprintf("on 5 holders: %s  5 bytes  \"files/a\\nb\"", record.ComputeKey([]byte("first"))))
 	f.expectVerification(t, "receipt", true, "0 bytes  files/empty", "files")
 	f.expectVerification(t, "receipt", false, "does not cover", "files", "other")
@@ -55,7 +52,7 @@ func TestReceiptOfPut(t *testing.T) {
 		f.expectVerification(t, "invalid", false, "invalid receipt")
 	}
 
-	err := DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), "receipt", put)
+	err := DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: "receipt"}, put)
 	if err == nil || f.stdout.Len() > 0 || !bytes.Equal(must(os.ReadFile("receipt")), content) {
 		t.Errorf("a second deposit returned %v and printed %q, expected a refusal that keeps the receipt", err, &f.stdout)
 	}
@@ -71,10 +68,10 @@ func TestReceiptInsideItsDirectoryCoversThatDirectory(t *testing.T) {
 	} {
 		writeFile(directory+"/file", "content")
 		path := directory + "/receipt"
-		must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), path, deposit))
+		must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: path}, deposit))
 		f.expectVerification(t, path, true, "saved by", directory)
 		f.expectVerification(t, path, false, "does not cover", directory+"/file", path)
-		if err := DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), stdoutPath, deposit); err == nil {
+		if err := DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: stdoutPath}, deposit); err == nil {
 			t.Errorf("%s: a receipt was written to a file named %q", directory, stdoutPath)
 		}
 	}
@@ -83,7 +80,7 @@ func TestReceiptInsideItsDirectoryCoversThatDirectory(t *testing.T) {
 func TestUnsavedRecordGetsNoReceipt(t *testing.T) {
 	f := newFixture(t)
 	writeFile("manifest", f.node.Store([]byte("saved"), 7).String()+"\n"+f.node.Store([]byte("unsaved"), 4).String()+"\n")
-	err := CreateReceipt(t.Context(), f.gateway, f.resetConsole(), "manifest", "receipt")
+	err := CreateReceipt(t.Context(), f.gateway, f.resetConsole(), "manifest", ReceiptOptions{Path: "receipt"})
 	if entries := must(os.ReadDir(".")); err == nil || len(entries) != 1 {
 		t.Errorf("CreateReceipt() = %v and left %v, expected an error and only the manifest", err, entries)
 	}
@@ -95,14 +92,14 @@ func TestReceiptOfTreeCoversEveryBlock(t *testing.T) {
 	for index := range receipt.MaxKeyCount + 10 {
 		writeFile(fmt.Sprintf("root/small/%d", index), fmt.Sprint(index))
 	}
-	must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), "receipt", func(console Console) error {
+	must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: "receipt"}, func(console Console) error {
 		return Import(t.Context(), f.gateway, console, "root", ImportOptions{UploadOptions: uploadOptions})
 	}))
 	root := strings.TrimSpace(f.stdout.String())
 	f.expectVerification(t, "receipt", true, "all 271 blocks")
 	f.expectVerification(t, "receipt", true, "root equals the tree", "root")
 	f.expectVerification(t, "receipt", true, "which is in the tree", "root/large")
-	must(0, CreateReceipt(t.Context(), f.gateway, f.resetConsole(), root+"/large", "part"))
+	must(0, CreateReceipt(t.Context(), f.gateway, f.resetConsole(), root+"/large", ReceiptOptions{Path: "part"}))
 	f.expectVerification(t, "part", true, "all 3 blocks", "root/large")
 	writeFile("root/small/0", "changed")
 	f.expectVerification(t, "receipt", false, "does not cover", "root")
@@ -139,12 +136,12 @@ func FuzzReadReceipt(f *testing.F) {
 	f.Add(must(json.Marshal(document)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		progress := startProgress(Console{Stdout: io.Discard, Stderr: io.Discard}, "", false, nil)
-		verified, err := readReceipt(t.Context(), bytes.NewReader(content), receipt.NewVerifier(fakeNetwork), progress)
-		if err != nil && !errors.Is(err, receipt.ErrInvalid) {
-			t.Fatalf("readReceipt() = %v, expected %v", err, receipt.ErrInvalid)
+		verified, err := receipt.VerifyFile(fakenode.Network, readDocuments(t.Context(), bytes.NewReader(content), progress))
+		if verified == nil && !errors.Is(err, receipt.ErrInvalid) {
+			t.Fatalf("VerifyFile() = %v, expected %v", err, receipt.ErrInvalid)
 		}
-		if err == nil && (verified.records[0].key != document.Records[0].Key || verified.records[0].size != 4) {
-			t.Fatalf("readReceipt() accepts %+v, which nobody has signed", verified.records[0])
+		if verified != nil && (verified.Records[0].Key != document.Records[0].Key || verified.Records[0].Size != 4) {
+			t.Fatalf("VerifyFile() accepts %+v, which nobody has signed", verified.Records[0])
 		}
 	})
 }

@@ -26,8 +26,10 @@ type Document struct {
 	Version int                `json:"fenwick_receipt"`
 	Network identity.PublicKey `json:"network"`
 	// Root is the CID of the tree that the file covers. Only the first document of a file may have it.
-	Root    string   `json:"root,omitempty"`
-	Records []Record `json:"records"`
+	Root string `json:"root,omitempty"`
+	// OtherRoots has the CIDs of further trees, as of a CAR file with several roots. It needs Root.
+	OtherRoots []string `json:"other_roots,omitempty"`
+	Records    []Record `json:"records"`
 	// Certificates has that of each signer, unless an earlier document of the file has it.
 	Certificates []identity.Certificate `json:"certificates"`
 }
@@ -37,6 +39,9 @@ type Record struct {
 	Key        record.Key  `json:"key"`
 	Size       uint32      `json:"size"`
 	Signatures []Signature `json:"signatures,omitempty"`
+	// Countersignatures show that the signers were the record's close group. NotaryError is the reason if there is none.
+	Countersignatures []Countersignature `json:"countersignatures,omitempty"`
+	NotaryError       string             `json:"notary_error,omitempty"`
 	// Name is the depositor's label. Nobody signs it.
 	Name string `json:"name,omitempty"`
 	// Block is the content of a record that links to other blocks of the tree.

@@ -3,11 +3,13 @@ package receipt
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
@@ -15,12 +17,18 @@ import (
 // ErrInvalid reports a receipt that is malformed, altered or from another network.
 var ErrInvalid = errors.New("invalid receipt")
 
+// ErrNotNotarized reports valid signatures of which no notary has stated that they were by the record's close group.
+var ErrNotNotarized = errors.New("the receipt is not notarized")
+
 // Verdict is what the signatures of a record establish.
 type Verdict struct {
-	// SavedBy is the time by which quorum.Write holders had signed. Fewer than that cannot make it earlier.
+	// SavedBy is the time by which quorum.Write holders had signed, and then the first notary. The holders cannot make it earlier.
 	SavedBy time.Time
 	// SignerCount is the number of signatures that count.
 	SignerCount int
+	// NotaryCount is the number of countersignatures that count. If it is zero, any quorum.Write past or present members
+	// may have made up the record and its time.
+	NotaryCount int
 }
 
 type signer struct {
@@ -35,6 +43,7 @@ type Verifier struct {
 	statements *identity.StatementSet
 	isStolen   map[identity.PublicKey]bool
 	signers    map[placement.Position]signer
+	notaries   []identity.PublicKey
 }
 
 // NewVerifier returns a verifier for network, whose signatures identity.ParseNetwork has checked.
@@ -48,6 +57,7 @@ func NewVerifier(network *identity.Network) *Verifier {
 			v.isStolen[revocation.Certificate.PublicKey] = true
 		}
 	}
+	v.notaries = slices.DeleteFunc(identity.ListNotaries(network, v.statements), func(key identity.PublicKey) bool { return identity.IsNotaryRevoked(network, key) })
 	return v
 }
 
@@ -85,12 +95,15 @@ func (v *Verifier) countSignatures(item *Record) (Verdict, error) {
 		return Verdict{}, fmt.Errorf("the gateway got no signatures: %.300q", item.Error)
 	case len(item.Signatures) > quorum.GroupSize:
 		return Verdict{}, fmt.Errorf("it has %d signatures, expected at most %d", len(item.Signatures), quorum.GroupSize)
+	case len(item.Countersignatures) > proof.MaxCheckpointCount:
+		return Verdict{}, fmt.Errorf("it has %d countersignatures, expected at most %d", len(item.Countersignatures), proof.MaxCheckpointCount)
 	case len(item.Block) > 0 && record.ComputeKey(item.Block) != item.Key:
 		return Verdict{}, errors.New("\"block\" has another SHA-256")
 	}
 	var publicKeys []identity.PublicKey
 	var times []time.Time
-	for _, signature := range item.Signatures {
+	var counted SignerMask
+	for index, signature := range item.Signatures {
 		known, isKnown := v.signers[signature.Signer]
 		message := BuildMessage(v.authority, item.Key, item.Size, signature.SignedAt)
 		switch {
@@ -103,7 +116,7 @@ func (v *Verifier) countSignatures(item *Record) (Verdict, error) {
 		}
 		publicKeys = append(publicKeys, known.publicKey)
 		if !known.isExcluded {
-			times = append(times, signature.GetTime())
+			times, counted = append(times, signature.GetTime()), counted|1<<index
 		}
 	}
 	if len(times) < quorum.Write {
@@ -111,5 +124,27 @@ func (v *Verifier) countSignatures(item *Record) (Verdict, error) {
 			len(times), quorum.Write, len(publicKeys)-len(times))
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return Verdict{SavedBy: times[quorum.Write-1], SignerCount: len(times)}, nil
+	return v.addCountersignatures(Verdict{SavedBy: times[quorum.Write-1], SignerCount: len(times)}, item, publicKeys, counted)
+}
+
+// addCountersignatures completes verdict, which is that of the signatures of item by publicKeys. Those in counted are not excluded.
+func (v *Verifier) addCountersignatures(verdict Verdict, item *Record, publicKeys []identity.PublicKey, counted SignerMask) (Verdict, error) {
+	claim := NewClaim(item, publicKeys)
+	var notaries []identity.PublicKey
+	var times []int64
+	var groupSigners SignerMask
+	for _, next := range item.Countersignatures {
+		if !claim.Verify(v.authority, next) {
+			return Verdict{}, fmt.Errorf("the countersignature of %s does not match the signatures", next.Notary)
+		}
+		isQuorum := bits.OnesCount8(uint8(next.GroupSigners&counted)) >= quorum.Write
+		if isQuorum && slices.Contains(v.notaries, next.Notary) && !slices.Contains(notaries, next.Notary) {
+			notaries, times, groupSigners = append(notaries, next.Notary), append(times, next.SignedAt), groupSigners|next.GroupSigners&counted
+		}
+	}
+	if len(notaries) == 0 {
+		return verdict, nil
+	}
+	savedBy := time.Unix(max(verdict.SavedBy.Unix(), slices.Min(times)), 0).UTC()
+	return Verdict{SavedBy: savedBy, SignerCount: bits.OnesCount8(uint8(groupSigners)), NotaryCount: len(notaries)}, nil
 }

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// Rounds begin until roundStartTimeout after the start of a collection, and each lasts at most roundTimeout.
-	roundStartTimeout = 20 * time.Second
+	// Rounds begin until roundStartTimeout after the start of a collection, and each lasts at most roundTimeout. With notaryTimeout, that is 25 s.
+	roundStartTimeout = 14 * time.Second
 	roundTimeout      = 8 * time.Second
 	// minSpareTimeout is the least wait for the signatures beyond the quorum, which keep a receipt valid if a key is stolen.
 	minSpareTimeout     = 50 * time.Millisecond
@@ -37,6 +37,8 @@ type Collector struct {
 	Authority  identity.PublicKey
 	Client     *rpc.Client
 	Membership *membership.Service
+	// ListNotaries returns the present notaries.
+	ListNotaries func() []*identity.Member
 }
 
 // pendingRecord is the state of one key. One round at a time modifies it.
@@ -170,10 +172,15 @@ func (c *Collector) runRound(view *membership.View, batch []*pendingRecord) {
 		c.Membership.SyncTableOnMismatch(reply)
 		c.addReply(batch, slices.Index(group, reply.Peer.Position()), reply)
 		if !isDecided && !slices.ContainsFunc(batch, func(current *pendingRecord) bool { return current.needsReplies(fanout.CountPending()) }) {
-			now := c.Runtime.Now()
-			deadline, isDecided = min(deadline, now.Add(max(minSpareTimeout, now.Sub(startedAt)))), true
+			deadline, isDecided = c.limitSpareWait(startedAt, deadline), true
 		}
 	}
+}
+
+// limitSpareWait returns the new deadline of a round since startedAt that has the replies that it needs.
+func (c *Collector) limitSpareWait(startedAt, deadline sched.Instant) sched.Instant {
+	now := c.Runtime.Now()
+	return min(deadline, now.Add(max(minSpareTimeout, now.Sub(startedAt))))
 }
 
 // addReply verifies the signatures of the member at memberIndex in the group of batch.
@@ -204,25 +211,31 @@ func (c *Collector) addReply(batch []*pendingRecord, memberIndex int, reply rpc.
 	}
 }
 
-// buildDocument returns a document with an element for each of keys, from the ascending records.
+// buildDocument returns a document with an element for each of keys, from the ascending records, which it has the notaries countersign.
 func (c *Collector) buildDocument(keys []record.Key, records []*pendingRecord) receipt.Document {
 	document := receipt.Document{Version: receipt.FormatVersion, Network: c.Authority, Certificates: []identity.Certificate{}}
 	hasCertificate := map[placement.Position]bool{}
-	for _, key := range keys {
+	document.Records = make([]receipt.Record, len(keys))
+	var claimed []claimedRecord
+	for position, key := range keys {
+		item := &document.Records[position]
+		item.Key = key
 		index, _ := slices.BinarySearchFunc(records, key, func(current *pendingRecord, key record.Key) int { return current.key.Compare(key) })
 		if !records[index].isComplete() {
-			document.Records = append(document.Records, receipt.Record{Key: key, Error: records[index].describeFailure()})
+			item.Error = records[index].describeFailure()
 			continue
 		}
-		item := receipt.Record{Key: key}
+		var signers []identity.PublicKey
 		for _, signed := range records[index].listSigned() {
 			item.Size, item.Signatures = signed.size, append(item.Signatures, signed.signature)
+			signers = append(signers, signed.member.Certificate.PublicKey)
 			if !hasCertificate[signed.signature.Signer] {
 				hasCertificate[signed.signature.Signer] = true
 				document.Certificates = append(document.Certificates, signed.member.Certificate.WithoutRings())
 			}
 		}
-		document.Records = append(document.Records, item)
+		claimed = append(claimed, claimedRecord{item, receipt.NewClaim(item, signers)})
 	}
+	c.collectCountersignatures(claimed)
 	return document
 }

@@ -5,6 +5,7 @@
 //   - A member signs only if it would acknowledge a repeated write: it has read the record from a working disk,
 //     and may give a write receipt in the group that the request names.
 //   - All signatures of one record are from one close group.
+//   - A notary countersigns only while it has a lease, and only a write quorum of the group in its own member table.
 package attest
 
 import (
@@ -36,13 +37,14 @@ type SignerConfig struct {
 	Key           identity.PrivateKey
 	Store         *store.Store
 	GetLocalState func() *membership.LocalState
+	IsNotary      func() bool
 	// CancelAudits implements the exclusion rule for ascending keys.
 	CancelAudits func(keys ...record.Key)
 	// NoteRefusal reports that the node could not vote for keys, which may start their copy.
 	NoteRefusal func(keys record.Range)
 }
 
-// Signer is the holder's side.
+// Signer is the side of a holder and of a notary.
 type Signer struct {
 	config       SignerConfig
 	readSlots    *sched.Semaphore

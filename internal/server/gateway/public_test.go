@@ -148,7 +148,7 @@ func TestDenylistAppliesToEveryRoute(t *testing.T) {
 	if results := checked.Results; !results[0].Withheld || results[0].Saved || !results[1].Saved || results[1].Key != allowedKey {
 		t.Errorf("the check has %+v, expected a withheld and a saved record", results)
 	}
-	if body := string(f.expectPost(t, "/v1/receipts", encodeKeys(key, allowedKey), 200)); strings.Count(body, "signatures") != 1 || !strings.Contains(body, "denylist") {
+	if body := string(f.expectPost(t, "/v1/receipts", encodeKeys(key, allowedKey), 200)); strings.Count(body, `"signatures"`) != 1 || !strings.Contains(body, "denylist") {
 		t.Errorf("the receipt is %q, expected signatures for one record", body)
 	}
 	if reads := f.Gateway.node.ReadRecords([]record.Key{key, allowedKey}); classifyError(reads[0].Err) != schema.CodeWithheld || reads[1].Err != nil {

@@ -123,6 +123,8 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.HandleList(request, func(items []wire.Challenge) []transport.Message { return n.prune.HandleChallenges(sender, items) })
 	case wire.MethodAttest:
 		return wire.Handle(request, n.signer.HandleAttest)
+	case wire.MethodCountersign:
+		return wire.Handle(request, n.signer.HandleCountersign)
 	case wire.MethodHintRepair:
 		return wire.Handle(request, n.replication.Summaries.HandleHintRepair)
 	}

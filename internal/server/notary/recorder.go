@@ -65,7 +65,7 @@ func newRecorder(config *Config, cache *Cache) *Recorder {
 }
 
 func (r *Recorder) isNotary() bool {
-	return slices.Contains(networklog.ListNotaries(r.config.Network, r.config.GetStatements()), r.store.Notary)
+	return slices.Contains(identity.ListNotaries(r.config.Network, r.config.GetStatements()), r.store.Notary)
 }
 
 func (r *Recorder) getInterval() time.Duration { return r.config.Network.DepartureTimeout() / 4 }

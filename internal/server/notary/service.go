@@ -17,7 +17,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
-	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
@@ -51,7 +50,7 @@ type Config struct {
 
 // listPresentNotaries returns at most proof.MaxCheckpointCount members.
 func (c *Config) listPresentNotaries() (notaries []*identity.Member) {
-	for _, key := range networklog.ListNotaries(c.Network, c.GetStatements()) {
+	for _, key := range identity.ListNotaries(c.Network, c.GetStatements()) {
 		if member := c.Membership.FindSender(key); member != nil && member.IsPresent() && len(notaries) < proof.MaxCheckpointCount {
 			notaries = append(notaries, member)
 		}
@@ -82,6 +81,14 @@ func New(config Config, cache *Cache) *Service {
 func (s *Service) Start() {
 	s.Cache.config.Runtime.Go(s.Reporter.run)
 	s.Cache.config.Runtime.Go(s.Recorder.run)
+}
+
+// IsNotary reports whether this node has the role.
+func (s *Service) IsNotary() bool { return s.Recorder.isNotary() }
+
+// ListPresentNotaries returns the notaries that members use.
+func (s *Service) ListPresentNotaries() []*identity.Member {
+	return s.Cache.config.listPresentNotaries()
 }
 
 // PrepareAudit reports the node's head, and returns its network logs with everything that it has received so far.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -152,7 +153,7 @@ func (n *notarization) loadLongestCopy(copies []sizedSource) (longest namedNetwo
 			n.problems.add(Problem{File: current.name, Reason: err.Error()})
 			continue
 		}
-		if networklog.IsRevoked(n.options.Network, log.ID.Notary) {
+		if identity.IsNotaryRevoked(n.options.Network, log.ID.Notary) {
 			n.notices.add(NoticeRevokedNotary, current.name, 0, 1)
 			continue
 		}

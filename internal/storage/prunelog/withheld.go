@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
@@ -110,7 +111,7 @@ func (n *notarization) checkWitnessed(recentDate time.Time) {
 				n.checkFork(log, checkpoint, witness.name)
 			}
 			isRequired := n.isPresent[witnessed.Notary] && witness.IsSettled(witnessed.Time) &&
-				!witness.ToDate(witnessed.Time).Before(recentDate) && !networklog.IsRevoked(n.options.Network, checkpoint.Log.Notary)
+				!witness.ToDate(witnessed.Time).Before(recentDate) && !identity.IsNotaryRevoked(n.options.Network, checkpoint.Log.Notary)
 			if isRequired && (!isGiven || !log.HasCheckpoint(checkpoint)) && !isReported[witnessed.Notary] {
 				isReported[witnessed.Notary] = true
 				n.problems.add(Problem{File: witness.name, Reason: fmt.Sprintf(

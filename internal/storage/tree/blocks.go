@@ -16,24 +16,21 @@ import (
 	blocks "github.com/ipfs/go-block-format"
 	"github.com/ipfs/go-cid"
 	ipld "github.com/ipfs/go-ipld-format"
-	"github.com/multiformats/go-multihash"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fenwick-commons/fenwick/internal/core/blocklinks"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
 var (
 	// ErrInvalid reports a CID or a block that is malformed, unsupported or past a limit.
-	ErrInvalid = errors.New("invalid tree")
+	ErrInvalid = blocklinks.ErrInvalid
 	// ErrNoEntry reports a path that a tree does not contain.
 	ErrNoEntry = errors.New("no such entry")
 )
 
 // minBlockCost is the least that a block takes from an allowance, for the memory of its decoded form.
 const minBlockCost = 512
-
-// maxInlineBytes is the limit of IPFS for a block inside its CID.
-const maxInlineBytes = 128
 
 // fetchConcurrency is the number of blocks that a File reads ahead.
 const fetchConcurrency = 10
@@ -51,26 +48,11 @@ func ParsePath(path string) (cid.Cid, []string, error) {
 	return root, strings.FieldsFunc(rest, func(character rune) bool { return character == '/' }), nil
 }
 
-// ExtractKey returns the key of the record that holds the block with id.
-func ExtractKey(id cid.Cid) (key record.Key, err error) {
-	if prefix := id.Prefix(); !id.Defined() || prefix.MhType != multihash.SHA2_256 || prefix.MhLength != record.KeySize {
-		return key, fmt.Errorf("%w: CID %s does not use a full SHA-256 digest", ErrInvalid, id)
-	}
-	copy(key[:], id.KeyString()[id.ByteLen()-record.KeySize:]) // Every CID ends with its digest.
-	return key, nil
-}
+// ExtractKey is blocklinks.ExtractKey.
+func ExtractKey(id cid.Cid) (record.Key, error) { return blocklinks.ExtractKey(id) }
 
-// GetInlineBlock returns the block that id contains, if it uses the identity hash. Such a block is no record.
-func GetInlineBlock(id cid.Cid) (data []byte, isInline bool) {
-	if prefix := id.Prefix(); prefix.MhType != multihash.IDENTITY || prefix.MhLength > maxInlineBytes {
-		return nil, false
-	}
-	hash, err := multihash.Decode(id.Hash())
-	if err != nil {
-		return nil, false
-	}
-	return hash.Digest, true
-}
+// GetInlineBlock is blocklinks.GetInlineBlock.
+func GetInlineBlock(id cid.Cid) (data []byte, isInline bool) { return blocklinks.GetInlineBlock(id) }
 
 func (s Source) fetchBlock(ctx context.Context, id cid.Cid) ([]byte, error) {
 	if s.CheckBlock != nil {

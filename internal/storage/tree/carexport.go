@@ -170,7 +170,7 @@ func (c *CAR) writeBlock(ctx context.Context, block carBlock) error {
 // listLinks returns the links of block, and the bytes that it has reserved for them.
 func (c *CAR) listLinks(block carBlock) (links []Link, reservedBytes int, err error) {
 	reservedBytes = estimateDecodedBytes(block.id, block.data)
-	if scannerByCodec[block.id.Type()] != nil {
+	if hasDataModelLinks(block.id.Type()) {
 		reservedBytes = dataModelExpansion * len(block.data)
 	} else if block.id.Type() == cid.DagProtobuf && reservedBytes > 0 {
 		reservedBytes += len(block.data)

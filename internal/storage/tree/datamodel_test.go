@@ -19,6 +19,7 @@ import (
 	"github.com/ipld/go-ipld-prime/traversal"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/fenwick-commons/fenwick/internal/core/blocklinks"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
@@ -30,9 +31,9 @@ func (s memoryStore) addBlock(codec uint64, data []byte) cid.Cid {
 
 func encodeCBORLink(id cid.Cid) []byte {
 	if id.ByteLen() < 23 {
-		return append([]byte{0xd8, cborLinkTag, byte(0x41 + id.ByteLen()), 0}, id.Bytes()...)
+		return append([]byte{0xd8, 42, byte(0x41 + id.ByteLen()), 0}, id.Bytes()...)
 	}
-	return append([]byte{0xd8, cborLinkTag, 0x58, byte(1 + id.ByteLen()), 0}, id.Bytes()...)
+	return append([]byte{0xd8, 42, 0x58, byte(1 + id.ByteLen()), 0}, id.Bytes()...)
 }
 
 // FuzzLinkScanners compares the scanners with the decoders of go-ipld-prime, on each block that those accept.
@@ -49,7 +50,7 @@ func FuzzLinkScanners(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block []byte) {
 		for code, decoder := range map[uint64]codec.Decoder{cid.DagCBOR: dagcbor.Decode, cid.DagJSON: dagjson.Decode} {
 			var actual []string
-			err := scannerByCodec[code](block, func(id cid.Cid) { actual = append(actual, id.KeyString()) })
+			err := blocklinks.ScanLinks(code, block, func(id cid.Cid) { actual = append(actual, id.KeyString()) })
 			node, decodeErr := ipldprime.Decode(block, decoder)
 			if decodeErr != nil || code == cid.DagJSON && !json.Valid(block) { // The decoder accepts some invalid JSON.
 				continue

@@ -4,44 +4,39 @@ import (
 	"fmt"
 
 	"github.com/ipfs/go-cid"
+
+	"github.com/fenwick-commons/fenwick/internal/core/blocklinks"
 )
 
-// The multicodec codes of JSON and CBOR without links.
-const plainJSONCodec, plainCBORCodec = 0x0200, 0x51
-
-// ListChildren returns the CIDs of the records that the block id with the hash-verified content data links to, in order.
-// A block that its CID contains is no record, and stands for its own children.
-func ListChildren(id cid.Cid, data []byte) (children []cid.Cid, err error) {
-	return appendChildren(nil, id, data)
+// ListChildren is blocklinks.ListChildren.
+func ListChildren(id cid.Cid, data []byte) ([]cid.Cid, error) {
+	return blocklinks.ListChildren(id, data)
 }
 
-func appendChildren(children []cid.Cid, id cid.Cid, data []byte) ([]cid.Cid, error) {
-	links, err := decodeLinks(id, data)
-	for index := 0; index < len(links) && err == nil; index++ {
-		if inlineData, isInline := GetInlineBlock(links[index].CID); isInline {
-			children, err = appendChildren(children, links[index].CID, inlineData)
-		} else {
-			children = append(children, links[index].CID)
-		}
-	}
-	return children, err
-}
-
-// decodeLinks returns the links of the block id, which need not be UnixFS, in the order of its encoding.
+// decodeLinks returns the links of the block id, which need not be UnixFS, in the order of its encoding. Only those of dag-pb have names and sizes.
 func decodeLinks(id cid.Cid, data []byte) (links []Link, err error) {
-	switch scan := scannerByCodec[id.Type()]; {
-	case id.Type() == cid.Raw || id.Type() == plainJSONCodec || id.Type() == plainCBORCodec:
-	case id.Type() == cid.DagProtobuf:
+	if id.Type() == cid.DagProtobuf {
 		links, err = decodeProtobufLinks(id, data)
-	case scan != nil:
-		links, err = decodeDataModelLinks(scan, data)
-	default:
-		err = fmt.Errorf("codec is %#x, expected raw, dag-pb, dag-cbor or dag-json", id.Type())
+	} else {
+		links, err = decodeDataModelLinks(id.Type(), data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: decode block %s: %w", ErrInvalid, id, err)
 	}
 	return links, nil
+}
+
+func hasDataModelLinks(codec uint64) bool { return codec == cid.DagCBOR || codec == cid.DagJSON }
+
+// decodeDataModelLinks scans block twice, because a growing list would allocate 5 times its final size.
+func decodeDataModelLinks(codec uint64, block []byte) ([]Link, error) {
+	linkCount := 0
+	if err := blocklinks.ScanLinks(codec, block, func(cid.Cid) { linkCount++ }); err != nil || linkCount == 0 {
+		return nil, err
+	}
+	links := make([]Link, 0, linkCount)
+	err := blocklinks.ScanLinks(codec, block, func(id cid.Cid) { links = append(links, Link{CID: id}) })
+	return links, err
 }
 
 func decodeProtobufLinks(id cid.Cid, data []byte) (links []Link, err error) {

@@ -128,7 +128,7 @@ func (p *prefetcher) listChildren(parent *prefetchedBlock, data []byte) (childre
 			children = append(children, &prefetchedBlock{key: key, codec: id.Type(), order: string(order), isLast: !p.isRecursive && !leadsToShard})
 		}
 	}
-	switch decoder := scannerByCodec[parent.codec]; {
+	switch {
 	case parent.isLast || len(parent.order) > orderIndexBytes*maxBlockDepth:
 	case parent.codec == cid.DagProtobuf:
 		metadata, err := unmarshalUnixFS(data)
@@ -138,8 +138,8 @@ func (p *prefetcher) listChildren(parent *prefetchedBlock, data []byte) (childre
 				addChild(id, isShard && len(findProtobufField(link, nameFieldNumber)) == shardIndexLength)
 			}
 		}
-	case decoder != nil:
-		links, _ := decodeDataModelLinks(decoder, data)
+	case hasDataModelLinks(parent.codec):
+		links, _ := decodeDataModelLinks(parent.codec, data)
 		for _, link := range links {
 			addChild(link.CID, false)
 		}

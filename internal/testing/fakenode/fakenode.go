@@ -18,8 +18,10 @@ import (
 
 // Node stores each record with a number of copies. Set the exported fields before the first request.
 type Node struct {
-	Status  api.Status
-	Members []api.Member
+	// LacksNotary leaves the countersignatures out of receipts.
+	LacksNotary bool
+	Status      api.Status
+	Members     []api.Member
 	// BeforeWrite and BeforeRead, if set, may block, and fail the call by returning an error.
 	BeforeWrite, BeforeRead func(record.Key) error
 	// AdmissionError is the result of CheckAdmission.

@@ -593,6 +593,18 @@ components:
                     signer: *hex
                     signed_at: {type: integer, description: Seconds since the Unix epoch.}
                     signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+              countersignatures:
+                type: array
+                description: The notaries' statements that the signers were the record's close group.
+                items:
+                  type: object
+                  required: [notary, signed_at, group_signers, signature]
+                  properties:
+                    notary: *hex
+                    signed_at: {type: integer}
+                    group_signers: {type: integer, description: Bit i stands for element i of signatures.}
+                    signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+              notary_error: {type: string, description: "Why the record has signatures but no countersignature. Ask again later for a notarized receipt."}
               error: {type: string, description: Why the record has no signatures.}
         certificates: {type: array, items: {type: object, required: [public_key, position, signature]}}
     Member:

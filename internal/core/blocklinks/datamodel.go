@@ -1,4 +1,4 @@
-package tree
+package blocklinks
 
 import (
 	"encoding/json"
@@ -7,13 +7,21 @@ import (
 	"regexp"
 
 	"github.com/ipfs/go-cid"
+	dagpb "github.com/ipld/go-codec-dagpb"
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 )
 
 // linkScanner checks that block is well-formed, and passes its links to visit in the order of their encoding.
-// It builds no values, because those take up to thousands of times the block's size.
+// Those of CBOR and JSON build no values, because those take up to thousands of times the block's size.
 type linkScanner func(block []byte, visit func(cid.Cid)) error
 
-var scannerByCodec = map[uint64]linkScanner{cid.DagCBOR: scanCBORLinks, cid.DagJSON: scanJSONLinks}
+// The multicodec codes of JSON and CBOR without links.
+const plainJSONCodec, plainCBORCodec = 0x0200, 0x51
+
+var scannerByCodec = map[uint64]linkScanner{
+	cid.Raw: scanLeaf, plainJSONCodec: scanLeaf, plainCBORCodec: scanLeaf,
+	cid.DagProtobuf: scanProtobufLinks, cid.DagCBOR: scanCBORLinks, cid.DagJSON: scanJSONLinks,
+}
 
 // The major types of CBOR (RFC 8949) whose items have content, and the tag of a link.
 const (
@@ -111,16 +119,21 @@ func scanJSONLinks(block []byte, visit func(cid.Cid)) error {
 	return nil
 }
 
-// maxLinkTextBytes holds a CID with maxInlineBytes in any base.
-const maxLinkTextBytes = 16 * maxInlineBytes
+// maxLinkTextBytes holds a CID with MaxInlineBytes in any base.
+const maxLinkTextBytes = 16 * MaxInlineBytes
 
-// decodeDataModelLinks scans block twice, because a growing list would allocate 5 times its final size.
-func decodeDataModelLinks(scan linkScanner, block []byte) ([]Link, error) {
-	linkCount := 0
-	if err := scan(block, func(cid.Cid) { linkCount++ }); err != nil || linkCount == 0 {
-		return nil, err
+// scanProtobufLinks decodes block, which takes memory in proportion to its links.
+func scanProtobufLinks(block []byte, visit func(cid.Cid)) error {
+	builder := dagpb.Type.PBNode.NewBuilder()
+	if err := dagpb.DecodeBytes(builder, block); err != nil {
+		return err
 	}
-	links := make([]Link, 0, linkCount)
-	err := scan(block, func(id cid.Cid) { links = append(links, Link{CID: id}) })
-	return links, err
+	for links := builder.Build().(dagpb.PBNode).FieldLinks().Iterator(); !links.Done(); {
+		_, link := links.Next()
+		visit(link.FieldHash().Link().(cidlink.Link).Cid)
+	}
+	return nil
 }
+
+// scanLeaf is the scanner of the codecs without links.
+func scanLeaf([]byte, func(cid.Cid)) error { return nil }

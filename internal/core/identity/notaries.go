@@ -1,0 +1,28 @@
+package identity
+
+import "slices"
+
+// founderNotaryCount founders, the first in the network file, are notaries without a delegation.
+const founderNotaryCount = 3
+
+// ListNotaries returns the keys that have the role of a notary under statements.
+func ListNotaries(network *Network, statements *StatementSet) (notaries []PublicKey) {
+	for index := range min(len(network.Founders), founderNotaryCount) {
+		if key := network.Founders[index].Certificate.PublicKey; !statements.IsDelegationRevoked(RoleNotary, key) {
+			notaries = append(notaries, key)
+		}
+	}
+	for _, delegation := range statements.ListDelegations(RoleNotary) {
+		if !slices.Contains(notaries, delegation.PublicKey) {
+			notaries = append(notaries, delegation.PublicKey)
+		}
+	}
+	return notaries
+}
+
+// IsNotaryRevoked reports whether the network file revokes the certificate of key, or its role as a notary.
+func IsNotaryRevoked(network *Network, key PublicKey) bool {
+	hasKey := func(revocation Member) bool { return revocation.Certificate.PublicKey == key }
+	return slices.ContainsFunc(network.Revocations, hasKey) ||
+		NewStatementSet(network.Statements).IsDelegationRevoked(RoleNotary, key)
+}

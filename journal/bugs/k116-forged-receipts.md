@@ -1,0 +1,32 @@
+# K116: any 5 former members could forge a receipt
+
+Found by testers, models that did not write the code, at aa26e3ce.
+
+**How it showed.** The keys of 5 members that had left and were revoked signed a receipt for a file that got 404, dated 2001, and `receipt verify` exited 0. Separately, `client.VerifyReceipt` accepted a tree's receipt with 1 of 16 blocks.
+
+**Cause.** The verifier checked only that 5 admitted keys had signed, and the signers chose the date. The client had a verifier of its own, which ignored the root.
+
+**Fix.** After the holders have signed, the entry node asks the notaries. One that has a lease signs which of the signers are the record's group in the table that its network log records, with its own time and a digest of their signatures.
+A receipt without such a countersignature is reported as not notarized, and is neither written nor accepted by default. `receipt.VerifyFile` is the one verifier. For that, the scan of a block's links moved to `core/blocklinks`.
+
+| Option | Why not |
+| --- | --- |
+| Look the group up in the network logs, at the receipt's time | The forgers choose that time. Five neighbours that left were once the group of their range, so they could still sign any key in it. An audit bounds the time with the pruner's head in the log, and a receipt has none. The logs also expire after 90 days, and take up to 184 MB a day. For the same reason, logs cannot upgrade an existing receipt. |
+| Holders cite a checkpoint | That shows only that the signature is later than the checkpoint. |
+| Exclude departed keys | Every honest receipt would expire with the turnover of its holders. |
+| Notaries verify the holders' signatures | 7 verifications per record on 3 nodes for the whole network, and the verifier repeats them anyway. |
+
+**Limit.** A notary that has left counts until the authority revokes it, as in an audit. Offline, nothing shows when a key signed, so that revocation also ends its honest countersignatures.
+
+**Cost.** With 16 processes on 3 cores and 5,000 records of 1 KiB, one run each:
+
+| | Before | After |
+| --- | --- | --- |
+| `receipt create` | 2.5 s | 3.2 s |
+| `receipt verify` | 1.6 s | 2.2 s |
+| Size | 9.3 MB | 13.4 MB |
+
+A receipt needs one reachable notary of the new release. With all three down, `put --receipt` failed after 2.4 s, and a plain `put` took 0.01 s. The Go client now depends on go-cid and go-ipld-prime.
+The format only gained fields, and the earlier release verifies the new receipts.
+
+**Tests.** `TestCountersignaturesDecideWhetherAReceiptIsNotarized`, `TestNotaryCountersignsOnlyAWriteQuorumOfTheGroup`, `TestReceiptNeedsOneNotaryAndAWriteNone` and `TestReceiptWithoutANotaryIsReportedAsSuch`.
