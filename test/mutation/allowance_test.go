@@ -19,7 +19,13 @@ func init() {
 			{"protocol/replication/fetch.go", "isSampling := f.isSampling", "isSampling := true"},
 		}},
 		{"count is not saved", restarts, []edit{{entry, "if changedBytes == 0 {", "if true {"}}},
-		{"stored record is charged", restarts, []edit{{entry, "!isStored[item.Key] && ", "isStored != nil && "}}},
+		{"stored record is charged", restarts, []edit{{entry, "isSeen[key] || reports[key].isStored", "isSeen[key]"}, {entry, "if !reports[key].isStored {\n\t\t\tcharges", "if true {\n\t\t\tcharges"}}},
+		{"an incomplete member decides", detectByTest("protocol/metering", "TestSavedRecordIsNeitherChargedNorRefused"), []edit{
+			{entry, "true; reports[key].hasCompleteAnswer {", "true; true {"},
+		}},
+		{"failed writes are unlimited", detectByTest("protocol/metering", "TestFailedWritesStayBelowTheHoldersLimit"), []edit{
+			{entry, "e.failures.AddCharge(now, chargeBytes)", ""},
+		}},
 		{"restarted holder forgets announcements", modified, []edit{{holder, "h.excesses.fetchOnce()", ""}}},
 		{"every copy is charged", honest, []edit{{sample, "copyCount++", ""}}},
 		{"hand-off is charged", honest, []edit{{sample, "if !isNew {", "if !isNew && false {"}}},

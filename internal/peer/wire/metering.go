@@ -22,6 +22,8 @@ type CopySource struct {
 	// Uploader is nil unless a member with an allowance has just written or pushed the record.
 	Uploader *placement.Position
 	IsPushed bool
+	// IsIncomplete reports that the member lacks the record, but may lack saved ones near it too.
+	IsIncomplete bool
 }
 
 // UploadSample is a holder's statement that Uploader has sent it a record that was new to the network.

@@ -49,12 +49,13 @@ type fleet struct {
 
 type testNode struct {
 	*Service
-	member  *identity.Member
-	key     identity.PrivateKey
-	process *simsched.Process
-	client  *rpc.Client
-	fs      *memfs.FS
-	sizes   map[record.Key]int
+	member       *identity.Member
+	key          identity.PrivateKey
+	process      *simsched.Process
+	client       *rpc.Client
+	fs           *memfs.FS
+	sizes        map[record.Key]int
+	isIncomplete bool
 }
 
 // runFleet runs script on count members, of which only the last has no allowance.
@@ -99,7 +100,14 @@ func (f *fleet) startNode(n *testNode) {
 		Key: n.key, Certificate: n.member.Certificate,
 		GetView: func() View { return nodeView{f, n.member} }, ListMembers: func() []*identity.Member { return f.members }, FindMember: f.findMember,
 		FindNearestHolder: func(key record.Key) *identity.Member { return f.findGroup(key)[0].member },
-		FindStoredSize:    func(key record.Key) (int, bool) { return n.sizes[key], n.sizes[key] > 0 },
+		IsComplete:        func(record.Key) bool { return !n.isIncomplete },
+		ListGroup: func(key record.Key) (members []*identity.Member) {
+			for _, holder := range f.findGroup(key) {
+				members = append(members, holder.member)
+			}
+			return members
+		},
+		FindStoredSize: func(key record.Key) (int, bool) { return n.sizes[key], n.sizes[key] > 0 },
 	})
 	n.client.Serve(func(sender identity.PublicKey, _ transport.Class, request transport.Message) transport.Message {
 		reply := f.handleRequest(n, f.byKey[sender].member, request)

@@ -199,6 +199,7 @@ func (h *Holder) handleFindCopies(keys *wire.KeyList) transport.Message {
 	sources := make([]wire.CopySource, len(*keys))
 	for index, key := range *keys {
 		_, sources[index].IsStored = h.config.FindStoredSize(key)
+		sources[index].IsIncomplete = !sources[index].IsStored && !h.config.IsComplete(key)
 		h.mutex.Lock()
 		if known := h.findArrival(key); known != nil && sources[index].IsStored {
 			sources[index].Uploader, sources[index].IsPushed = &known.uploader, known.isPushed

@@ -57,6 +57,10 @@ type Config struct {
 	FindMember func(placement.Position) *identity.Member
 	// FindNearestHolder returns the member of the key's group that is quickest to ask, or nil.
 	FindNearestHolder func(record.Key) *identity.Member
+	// ListGroup returns the members of the key's group.
+	ListGroup func(record.Key) []*identity.Member
+	// IsComplete reports whether the node has fetched the range of the key, so that it is expected to have any saved record there.
+	IsComplete func(record.Key) bool
 	// FindStoredSize looks a record up in the local index.
 	FindStoredSize func(record.Key) (size int, isStored bool)
 }
