@@ -30,6 +30,7 @@ func (m *Monitor) Create(name string) (vfs.File, error) {
 // Open implements vfs.FS.
 func (m *Monitor) Open(name string) (vfs.File, error) {
 	return m.openLink(name, func(*link) (vfs.File, error) {
+		defer m.endRead(m.beginRead())
 		opened, err := m.FS.Open(name)
 		return opened, m.observeRead(err)
 	})
@@ -68,18 +69,21 @@ func (f *monitoredFile) verifySize() error {
 
 // ReadAt implements vfs.File.
 func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.monitor.endRead(f.monitor.beginRead())
 	count, err := f.File.ReadAt(buffer, offset)
 	return count, f.monitor.observeRead(err)
 }
 
 // ReadUncached implements vfs.File.
 func (f *monitoredFile) ReadUncached(buffer []byte, offset int64) (int, error) {
+	defer f.monitor.endRead(f.monitor.beginRead())
 	count, err := f.File.ReadUncached(buffer, offset)
 	return count, f.monitor.observeRead(err)
 }
 
 // Stat implements vfs.File.
 func (f *monitoredFile) Stat() (vfs.FileInfo, error) {
+	defer f.monitor.endRead(f.monitor.beginRead())
 	info, err := f.File.Stat()
 	return info, f.monitor.observeRead(err)
 }

@@ -122,6 +122,7 @@ func (m *Monitor) verifyLink(target *link, getInfo func(name string) (vfs.FileIn
 func (m *Monitor) VerifyPath(name string) error {
 	target := m.acquireLink(name)
 	defer m.releaseLink(target)
+	defer m.endRead(m.beginRead())
 	return m.verifyLink(target, m.FS.Stat)
 }
 

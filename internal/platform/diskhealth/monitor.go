@@ -8,6 +8,7 @@
 package diskhealth
 
 import (
+	"container/list"
 	"errors"
 	"io"
 	"io/fs"
@@ -22,17 +23,22 @@ import (
 // Monitor is a vfs.FS that observes every operation on a data directory. It is safe for concurrent use.
 type Monitor struct {
 	vfs.FS
-	runtime sched.Runtime
-	failure atomic.Pointer[error]
-	failed  sched.Signal
+	runtime     sched.Runtime
+	failure     atomic.Pointer[error]
+	failed      sched.Signal
+	readPermits [readClassCount]*sched.Semaphore
 
 	mutex sync.Mutex // protects the fields below, and every link and monitoredFile
 	// clock orders tickets, read errors and the starts of modifications.
 	clock      Ticket
 	startTimes map[Ticket]sched.Instant // of the running modifications
-	links      map[string]*link
-	probe      probe
-	syncMeter  syncMeter
+	// runningReads ascends by start. Its first element has been the first since firstReadAt.
+	runningReads list.List
+	firstReadAt  sched.Instant
+	runClock     runClock
+	links        map[string]*link
+	probe        probe
+	syncMeter    syncMeter
 	// toleratedUntil is the latest end of a finished modification plus its computeTolerance.
 	toleratedUntil sched.Instant
 }
@@ -42,7 +48,10 @@ func Wrap(runtime sched.Runtime, filesystem vfs.FS) *Monitor {
 	if monitor, isMonitor := filesystem.(*Monitor); isMonitor {
 		return monitor
 	}
-	return &Monitor{FS: filesystem, runtime: runtime, failed: runtime.NewSignal(), startTimes: map[Ticket]sched.Instant{}, links: map[string]*link{}}
+	return &Monitor{
+		FS: filesystem, runtime: runtime, failed: runtime.NewSignal(), readPermits: newReadPermits(runtime),
+		startTimes: map[Ticket]sched.Instant{}, links: map[string]*link{},
+	}
 }
 
 // GetFailure returns the sticky failure, or nil. It never blocks.
@@ -85,16 +94,15 @@ func isIOError(err error) bool {
 
 // runModification times and observes operation, which receives its start.
 func (m *Monitor) runModification(operation func(startedAt Ticket) error) error {
-	now := m.runtime.Now()
 	m.mutex.Lock()
 	m.clock++
-	startedAt := m.clock
+	startedAt, now := m.clock, m.getRunTime()
 	m.startTimes[startedAt] = now
 	m.mutex.Unlock()
 	err := m.observeModification(operation(startedAt))
-	endedAt := m.runtime.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	endedAt := m.getRunTime()
 	m.toleratedUntil = max(m.toleratedUntil, endedAt.Add(computeTolerance(endedAt.Sub(now))))
 	delete(m.startTimes, startedAt)
 	return err
@@ -121,12 +129,14 @@ func (m *Monitor) observeRead(err error) error {
 
 // Stat implements vfs.FS.
 func (m *Monitor) Stat(name string) (vfs.FileInfo, error) {
+	defer m.endRead(m.beginRead())
 	info, err := m.FS.Stat(name)
 	return info, m.observeRead(err)
 }
 
 // List implements vfs.FS.
 func (m *Monitor) List(directory string) ([]string, error) {
+	defer m.endRead(m.beginRead())
 	names, err := m.FS.List(directory)
 	return names, m.observeRead(err)
 }

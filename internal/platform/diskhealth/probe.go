@@ -93,6 +93,7 @@ func (m *Monitor) Confirm(ticket Ticket) error {
 	m.requestProbe(ticket)
 	m.mutex.Unlock()
 	if !waiting.signal.Wait(HangTimeout) {
+		m.removeWaiter(waiting)
 		return fmt.Errorf("probe the disk: no fsync has finished within %v", HangTimeout)
 	}
 	return cmp.Or(m.GetFailure(), waiting.err)
@@ -108,10 +109,14 @@ func (m *Monitor) AwaitEvidence(ticket Ticket, timeout time.Duration) {
 	}
 	m.mutex.Unlock()
 	if isNeeded && !waiting.signal.Wait(timeout) {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.probe.waiters = slices.DeleteFunc(m.probe.waiters, func(other *waiter) bool { return other == waiting })
+		m.removeWaiter(waiting)
 	}
+}
+
+func (m *Monitor) removeWaiter(waiting *waiter) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.probe.waiters = slices.DeleteFunc(m.probe.waiters, func(other *waiter) bool { return other == waiting })
 }
 
 // requestProbe starts the probe task unless there is evidence from after ticket. The caller holds the mutex.

@@ -65,17 +65,29 @@ func NewSemaphore(runtime Runtime, capacity int) *Semaphore {
 }
 
 // Acquire blocks until it has taken a permit.
-func (s *Semaphore) Acquire() {
+func (s *Semaphore) Acquire() { s.TryAcquire(Forever) }
+
+// TryAcquire returns true once it has taken a permit, or false after timeout.
+func (s *Semaphore) TryAcquire(timeout time.Duration) bool {
 	s.mutex.Lock()
 	if s.available > 0 {
 		s.available--
 		s.mutex.Unlock()
-		return
+		return true
 	}
 	signal := s.runtime.NewSignal()
 	s.waiters = append(s.waiters, signal)
 	s.mutex.Unlock()
-	signal.Wait(Forever)
+	if signal.Wait(timeout) {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.Index(s.waiters, signal)
+	if index >= 0 { // Otherwise a Release has raced with the timeout.
+		s.waiters = slices.Delete(s.waiters, index, index+1)
+	}
+	return index < 0
 }
 
 // Release returns a permit.

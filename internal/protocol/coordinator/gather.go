@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
 )
@@ -37,9 +38,13 @@ func (s *Relay) handleScatteredWrite(sender *identity.Member, header wire.Write)
 	id := uploadID{header.Key, header.Scatter}
 	defer s.uploads.finish(id)
 	if s.Store.Has(header.Key) {
-		s.Replica.WholeReads.Acquire()
-		defer s.Replica.WholeReads.Release()
+		return s.Replica.RunRequest(diskhealth.ReadWhole, func() transport.Message { return s.writeAssembled(sender, header, id) })
 	}
+	return s.writeAssembled(sender, header, id)
+}
+
+// writeAssembled is HandleWrite for the stored copy of id, or else for its parts.
+func (s *Relay) writeAssembled(sender *identity.Member, header wire.Write, id uploadID) transport.Message {
 	data, err := s.Store.Get(header.Key)
 	if err != nil {
 		assembly, age := s.uploads.open(id)

@@ -53,11 +53,11 @@ func (c *blockCache) readPart(entry record.Entry, offset int, part []byte) error
 	return nil
 }
 
-// prefetchFirstBlock starts the read of the first block of entry, unless the cache is full. It never blocks.
-func (c *blockCache) prefetchFirstBlock(entry record.Entry) {
+// prefetchFirstBlock passes the read of the first block of entry to runRead in a new task, unless the cache is full. It never blocks.
+func (c *blockCache) prefetchFirstBlock(entry record.Entry, runRead func(load func())) {
 	id := blockID{entry: entry}
 	if block := c.findBlock(id); block != nil {
-		c.runtime.Go(func() { c.loadBlock(id, block) })
+		c.runtime.Go(func() { runRead(func() { c.loadBlock(id, block) }) })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
@@ -50,6 +51,8 @@ func (s *GatedStore) PutRecords(priority quota.Priority, records []record.Record
 		return wire.StatusOK
 	case errors.Is(err, quota.ErrFull):
 		return wire.StatusFull
+	case errors.Is(err, diskhealth.ErrBusy):
+		return wire.StatusBusy
 	default:
 		return wire.StatusDiskFailed
 	}

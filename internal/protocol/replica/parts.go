@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/stripe"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 )
 
 const (
@@ -20,13 +21,13 @@ const (
 	maxScatterPartCount = 4096
 )
 
-// These bound the disk reads in progress, and so their buffers and threads. Small records do not wait for parts.
-const (
-	maxRecordReadCount = 256
-	maxPartReadCount   = 32
-	// maxWholeReadCount is for large records that are read for their digests or for a repeated write.
-	maxWholeReadCount = 16
-)
+// RunRequest returns the result of handle, which reads the disk, or wire.StatusBusy if class has no permit for it in time.
+func (s *Server) RunRequest(class diskhealth.ReadClass, handle func() transport.Message) (reply transport.Message) {
+	if s.Store.RunRead(class, diskhealth.ReadQueueTimeout, func() { reply = handle() }) != nil {
+		return wire.StatusBusy.NewReply()
+	}
+	return reply
+}
 
 // HandleReadPart answers wire.MethodReadPart.
 func (s *Server) HandleReadPart(request *wire.ReadPart) transport.Message {
@@ -41,14 +42,14 @@ func (s *Server) HandleReadPart(request *wire.ReadPart) transport.Message {
 	case !request.LastResort && isCatchingUp(s.Membership.GetLocalState(), s.Runtime.Now(), record.Span(request.Key)):
 		return wire.StatusNotVoting.NewReply()
 	}
-	s.partReads.Acquire()
-	defer s.partReads.Release()
-	part := pool.Get(int(request.Length))
-	if err := s.readPart(entry, int(request.Offset), part); err != nil {
-		return wire.StatusNotHeld.NewReply()
-	}
-	s.Stage.YieldUplink(len(part))
-	return transport.Message{Kind: uint8(wire.StatusOK), Body: part, Release: func() { pool.Put(part) }}
+	return s.RunRequest(diskhealth.ReadPart, func() transport.Message {
+		part := pool.Get(int(request.Length))
+		if err := s.readPart(entry, int(request.Offset), part); err != nil {
+			return wire.StatusNotHeld.NewReply()
+		}
+		s.Stage.YieldUplink(len(part))
+		return transport.Message{Kind: uint8(wire.StatusOK), Body: part, Release: func() { pool.Put(part) }}
+	})
 }
 
 func (s *Server) readPart(entry record.Entry, offset int, part []byte) error {
@@ -66,8 +67,10 @@ func (s *Server) HandleDigestParts(request *wire.DigestParts) transport.Message 
 	if entry, _ := s.Store.FindEntry(request.Key); entry.Size != request.Size {
 		return wire.StatusNotHeld.NewReply()
 	}
-	s.WholeReads.Acquire()
-	defer s.WholeReads.Release()
+	return s.RunRequest(diskhealth.ReadWhole, func() transport.Message { return s.digestParts(request) })
+}
+
+func (s *Server) digestParts(request *wire.DigestParts) transport.Message {
 	data, err := s.Store.Get(request.Key)
 	if err != nil {
 		return wire.StatusNotHeld.NewReply()

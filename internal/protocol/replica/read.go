@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
@@ -16,11 +17,14 @@ import (
 )
 
 // readStore reads from the local store and reports the latency to the governor.
-func (s *Server) readStore(key record.Key) ([]byte, error) {
+func (s *Server) readStore(key record.Key) (data []byte, err error) {
+	if !s.Store.Has(key) {
+		return nil, store.ErrNotFound
+	}
 	startedAt := s.Runtime.Now()
-	s.recordReads.Acquire()
-	defer s.recordReads.Release()
-	data, err := s.Store.Get(key)
+	if busyErr := s.Store.RunRead(diskhealth.ReadRecord, diskhealth.ReadQueueTimeout, func() { data, err = s.Store.Get(key) }); busyErr != nil {
+		return nil, busyErr
+	}
 	if err == nil && len(data) <= SmallRecordSize {
 		now := s.Runtime.Now()
 		s.Governor.ObserveRead(qos.SourceDisk, now, now.Sub(startedAt))
@@ -44,7 +48,7 @@ func (s *Server) HandleRead(request *wire.Read) transport.Message {
 	}
 	if entry.Size > min(cmp.Or(request.SizeLimit, SmallRecordSize), SmallRecordSize) {
 		if request.ShouldPrefetch {
-			s.blocks.prefetchFirstBlock(entry)
+			s.blocks.prefetchFirstBlock(entry, func(load func()) { _ = s.Store.RunRead(diskhealth.ReadPart, 0, load) }) // Otherwise the first part reads it.
 		}
 		return wire.Encode(wire.StatusTooLarge, new(wire.RecordSize(entry.Size)))
 	}
@@ -53,12 +57,18 @@ func (s *Server) HandleRead(request *wire.Read) transport.Message {
 		s.Stage.YieldUplink(len(data))
 		return transport.Message{Kind: uint8(wire.StatusOK), Body: data}
 	}
+	if errors.Is(err, diskhealth.ErrBusy) {
+		return wire.StatusBusy.NewReply()
+	}
 	if !errors.Is(err, store.ErrNotFound) || s.Unfetchable.Contains(request.Key) {
 		return wire.StatusListed.NewReply()
 	}
 	// The local state must hold before and after the lookup: a fetch may have completed the range, or a prune may have followed a view change.
 	// VerifyDirectory can block for longer than a lease, so it precedes the second check.
-	mayVote := localState.MayVoteAbsent(now, keys) && localState.Revocations.FindHolders(request.Key).AllowsAbsentVote() && s.Store.VerifyDirectory() == nil
+	mayVote := localState.MayVoteAbsent(now, keys) && localState.Revocations.FindHolders(request.Key).AllowsAbsentVote() && s.Store.GetFailure() == nil
+	if mayVote && s.Store.RunRead(diskhealth.ReadMetadata, diskhealth.ReadQueueTimeout, func() { mayVote = s.Store.VerifyDirectory() == nil }) != nil {
+		return wire.StatusBusy.NewReply()
+	}
 	latest := s.Membership.GetLocalState()
 	switch _, isSameGroup := localState.MatchGroup(keys, request.Group); {
 	case !isSameGroup || latest.View != localState.View:

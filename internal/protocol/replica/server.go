@@ -3,6 +3,7 @@
 // Invariants:
 //   - A receipt follows the cancellation of the node's own audit, a durable write, and a second check of group and lease.
 //   - An absent vote needs the same view and lease before and after the lookup.
+//   - Every disk read runs within Store.RunRead. A request that gets no permit is answered with wire.StatusBusy.
 package replica
 
 import (
@@ -46,14 +47,10 @@ type Config struct {
 // Server answers reads and writes from the local store.
 type Server struct {
 	Config
-	// WholeReads bounds the reads of whole large records.
-	WholeReads *sched.Semaphore
-	// These bound the other disk reads for clients.
-	recordReads, partReads *sched.Semaphore
-	overdueReadCount       atomic.Int32
-	blocks                 blockCache
-	backlog                *flow.Backlog
-	surplusIndex           surplusindex.Index
+	overdueReadCount atomic.Int32
+	blocks           blockCache
+	backlog          *flow.Backlog
+	surplusIndex     surplusindex.Index
 
 	mutex sync.Mutex // protects refusedKeys
 	// refusedKeys has the writes that the node has refused for lack of space, and not compared yet.
@@ -64,8 +61,7 @@ type Server struct {
 func NewServer(config Config) *Server {
 	runtime := config.Runtime
 	return &Server{
-		Config: config, WholeReads: sched.NewSemaphore(runtime, maxWholeReadCount),
-		recordReads: sched.NewSemaphore(runtime, maxRecordReadCount), partReads: sched.NewSemaphore(runtime, maxPartReadCount),
+		Config:  config,
 		blocks:  blockCache{runtime: runtime, readStore: config.Store.ReadPart, blocks: map[blockID]*cachedBlock{}},
 		backlog: flow.NewBacklog(runtime), surplusIndex: surplusindex.Index{Retention: config.Network.DepartureTimeout()},
 	}

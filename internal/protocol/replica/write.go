@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
@@ -106,19 +107,19 @@ func (s *Server) confirmCopies(entries wire.EntryList) []wire.Status {
 		return statuses
 	}
 	deadline := s.Runtime.Now().Add(ConfirmationReadTimeout)
-	s.WholeReads.Acquire()
-	defer s.WholeReads.Release()
-	if s.Runtime.Now() >= deadline {
-		return statuses
-	}
 	diskCheck := s.Store.BeginDiskCheck()
-	s.CancelAudits(keys...)
-	s.Store.ReadChunks(keys, func(indexes []int, _ [][]byte) bool {
-		for _, index := range indexes {
-			statuses[index] = wire.StatusOK
-		}
-		return s.Runtime.Now() < deadline
+	err := s.Store.RunRead(diskhealth.ReadWhole, ConfirmationReadTimeout, func() {
+		s.CancelAudits(keys...)
+		s.Store.ReadChunks(keys, func(indexes []int, _ [][]byte) bool {
+			for _, index := range indexes {
+				statuses[index] = wire.StatusOK
+			}
+			return s.Runtime.Now() < deadline
+		})
 	})
+	if err != nil {
+		return slices.Repeat([]wire.Status{wire.StatusBusy}, len(entries))
+	}
 	if diskCheck.Finish() != nil {
 		return slices.Repeat([]wire.Status{wire.StatusDiskFailed}, len(entries))
 	}

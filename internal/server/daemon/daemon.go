@@ -15,6 +15,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
@@ -72,6 +73,9 @@ func Run(ctx context.Context, options Options) error {
 		bootstrap = append(bootstrap, transport.Peer{PublicKey: contact.PublicKey, Addresses: contact.Addresses})
 	}
 	logger := slog.New(slog.NewTextHandler(newLogWriter(options.LogOutput), &slog.HandlerOptions{Level: config.LogLevel}))
+	if err := redirectCrashOutput(options.DataDirectory, logger); err != nil { // A node with a full or failed disk must still start.
+		logger.Warn("cannot keep the output of a crash in the data directory", "error", err)
+	}
 	startCollectorTuning()
 	// Background jobs must leave the Go scheduler processors for reads, or those wait up to 10 ms for a preemption.
 	// An explicit GOMAXPROCS=1 is for many nodes per core, where idle threads cost more. See journal/decisions/wide-overload.md.
@@ -93,6 +97,8 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	disk := diskhealth.Wrap(sched.System{}, filesystem)
+	disk.StartPauseDetection()
 	link, err := startLink(directory, config, credentials, logger)
 	if err != nil {
 		return err
@@ -102,7 +108,7 @@ func Run(ctx context.Context, options Options) error {
 		Addresses: link.getStartAddresses(config.Peers), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
 		ShouldRejoin: options.Rejoin, Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
 	}, node.Environment{
-		Runtime: sched.System{}, FS: filesystem, MemoryFS: vfs.OpenMemory(), Transport: link.transport,
+		Runtime: sched.System{}, FS: disk, MemoryFS: vfs.OpenMemory(), Transport: link.transport,
 		CheckReachable: link.transport.CheckReachable, GetReachabilityAlarm: link.transport.GetReachabilityAlarm,
 		GetHandshakeCount: link.transport.GetHandshakeCount,
 	})

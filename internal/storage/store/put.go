@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 
 // Put stores records, whose keys the caller has verified, and returns once all are durable and indexed. For a key
 // that is already stored it verifies the copy and the disk, and replaces a damaged copy. It does not keep or modify records.
-// An error wraps quota.ErrFull or ErrFailed if that is the cause; some of the records may then be stored.
+// An error wraps quota.ErrFull, diskhealth.ErrBusy or ErrFailed if that is the cause; some of the records may then be stored.
 func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 	for _, stored := range records {
 		if len(stored.Data) > record.MaxSize {
@@ -31,7 +33,10 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 		return err
 	}
 	check := s.BeginDiskCheck()
-	missing, hasDuplicates := s.selectMissing(records, check)
+	missing, hasDuplicates, err := s.selectMissing(priority, records, check)
+	if err != nil {
+		return fmt.Errorf("verify the stored copies of %d records: %w", len(records), err)
+	}
 	for len(missing) > 0 {
 		count, storedBytes := 0, int64(0)
 		for ; count < len(missing) && storedBytes < maxRequestBytes; count++ {
@@ -49,7 +54,7 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 }
 
 // selectMissing returns the records that have no intact copy, distinct and in key order.
-func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing []record.Record, hasDuplicates bool) {
+func (s *Store) selectMissing(priority quota.Priority, records []record.Record, check DiskCheck) (missing []record.Record, hasDuplicates bool, err error) {
 	keys := make([]record.Key, len(records))
 	for index := range records {
 		keys[index] = records[index].Key
@@ -61,7 +66,18 @@ func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing
 		check.StartProbe()
 	}
 	isIntact := make([]bool, len(records))
-	s.newBatchReader(keys, checkDevice).visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
+	if reader := s.newBatchReader(keys, checkDevice); len(reader.unread) > 0 {
+		timeout := sched.Forever // A repair has paid for its download, and limits its own concurrency.
+		if priority == quota.PriorityClient {
+			timeout = diskhealth.ReadQueueTimeout
+		}
+		err := s.RunRead(diskhealth.ReadDuplicate, timeout, func() {
+			reader.visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
+		})
+		if err != nil {
+			return nil, false, err
+		}
+	}
 	missing = make([]record.Record, 0, len(records))
 	for index, stored := range records {
 		if !isIntact[index] {
@@ -70,7 +86,7 @@ func (s *Store) selectMissing(records []record.Record, check DiskCheck) (missing
 	}
 	hasDuplicates = len(missing) < len(records)
 	slices.SortFunc(missing, func(a, b record.Record) int { return a.Key.Compare(b.Key) })
-	return slices.CompactFunc(missing, func(a, b record.Record) bool { return a.Key == b.Key }), hasDuplicates
+	return slices.CompactFunc(missing, func(a, b record.Record) bool { return a.Key == b.Key }), hasDuplicates, nil
 }
 
 func (s *Store) writeBatch(priority quota.Priority, records []record.Record, storedBytes int64) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
@@ -31,6 +32,11 @@ func (l checkLevel) getReadExtent(target extent) extent {
 		return target.getEnclosingBlocks()
 	}
 	return target
+}
+
+// RunRead is diskhealth.Monitor.RunRead. It must enclose each read that a client or a peer can cause without another limit.
+func (s *Store) RunRead(class diskhealth.ReadClass, timeout time.Duration, read func()) error {
+	return s.disk.fs.RunRead(class, timeout, read)
 }
 
 // Get returns the checksum-verified bytes of key, which the caller owns, or an error wrapping ErrNotFound or ErrDamaged.
