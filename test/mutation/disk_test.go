@@ -66,7 +66,7 @@ func init() {
 			{"server/node/loss.go", "len(losses) == 0", "true"},
 		}},
 		{"unread tombstones take effect later", detectByTest("storage/store", "TestUnreadableTombstonesDestroyNoLiveCopy"), []edit{
-			{"storage/store/recover.go", "err := s.account.RetryWithReserve(s.rewriteLog)", "err := error(nil)"},
+			{"storage/store/recover.go", "err := s.account.RetryToReclaim(s.rewriteLog)", "err := error(nil)"},
 		}},
 		{"unreadable duplicate is discarded", detectByTest("storage/store", "TestUnreadableDuplicateIsKept"), []edit{
 			{"storage/store/duplicates.go", "l.indexCopy(preferred); mayDiscard", "l.indexCopy(preferred); mayDiscard || true"},

@@ -46,7 +46,7 @@ func init() {
 			{"storage/store/store.go", "s.tasks.Go(s.runVerifier)", ""},
 		}},
 		{"truncation without the reserve", detectByTest("storage/store", "TestRecoveryTruncatesWithTheReserve"), []edit{
-			{"storage/store/disk.go", "d.account.RetryWithReserve(func() error { return file.Truncate(size) })", "file.Truncate(size)"},
+			{"storage/store/disk.go", "d.account.RetryToReclaim(func() error { return file.Truncate(size) })", "file.Truncate(size)"},
 		}},
 		{"cataloged end cuts off a file that was put back", detectByTest("storage/store", "TestSegmentThatIsPutBackKeepsItsRecords"), []edit{
 			{"storage/store/recover.go", " && l.parser.isEndOfEntries(cataloged.dataEnd)", ""},

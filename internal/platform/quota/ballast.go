@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -12,6 +13,9 @@ import (
 
 // ballastNames lists the parts of the ballast. It is given up one part at a time, because other programs may take each one.
 var ballastNames = []string{"reserve", "reserve.1", "reserve.2", "reserve.3", "reserve.4", "reserve.5", "reserve.6", "reserve.7"}
+
+// reclaimPartCount is the number of leading parts that only the work which frees space may give up. They are restored first.
+const reclaimPartCount = 4
 
 // ballast is preallocated files that are unlinked when the filesystem is full. An unlink returns every
 // resource that a write can lack: blocks, an inode, metadata space, and the share of each in the user's quota.
@@ -83,15 +87,37 @@ func (b *ballast) restore() error {
 	return b.allocate()
 }
 
-// retry gives up parts of the ballast and runs write until it stops failing with ENOSPC. err is the first failure.
-func (b *ballast) retry(write func() error, err error) error {
+// measureAvailable returns the free space of the filesystem with that of the ballast.
+func (b *ballast) measureAvailable() int64 {
+	freeBytes, err := b.fs.GetFreeBytes()
+	if err != nil {
+		freeBytes = math.MaxInt64 / 2
+	}
+	if b.restoredCount.Load() == b.depletionCount.Load() {
+		return freeBytes + b.getSizeBytes()
+	}
+	// Free space that could hold a missing part may be fictitious, as under a user's quota.
+	availableBytes := min(freeBytes, b.partBytes)
+	for _, name := range ballastNames {
+		info, _ := b.fs.Stat(name) // A missing or damaged part returns no space.
+		availableBytes += min(info.AllocatedBytes, b.partBytes)
+	}
+	return availableBytes
+}
+
+// retry runs write, and while that fails with ENOSPC gives up one of the parts names and runs it again.
+func (b *ballast) retry(names []string, write func() error) error {
+	err := write()
+	if !vfs.IsNoSpace(err) {
+		return err
+	}
 	b.userCount.Add(1)
 	defer b.userCount.Add(-1)
 	defer b.depletionCount.Add(1) // A concurrent restoration may have passed the removed parts.
 	b.depletionCount.Add(1)
 	// One more step than parts covers such a restoration taking a part back.
-	for step := 0; step <= len(ballastNames) && vfs.IsNoSpace(err); step++ {
-		if removeErr := b.removePart(); removeErr != nil {
+	for step := 0; step <= len(names) && vfs.IsNoSpace(err); step++ {
+		if removeErr := b.removePart(names); removeErr != nil {
 			return errors.Join(err, removeErr)
 		}
 		err = write()
@@ -99,9 +125,9 @@ func (b *ballast) retry(write func() error, err error) error {
 	return err
 }
 
-// removePart unlinks the last part that exists, if any.
-func (b *ballast) removePart() error {
-	for _, name := range slices.Backward(ballastNames) {
+// removePart unlinks the last of names that exists, if any.
+func (b *ballast) removePart(names []string) error {
+	for _, name := range slices.Backward(names) {
 		if err := b.fs.Remove(name); err == nil {
 			return b.fs.SyncFreedSpace()
 		} else if !errors.Is(err, fs.ErrNotExist) {

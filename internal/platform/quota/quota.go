@@ -1,5 +1,5 @@
-// Package quota keeps a data directory within its capacity. Client writes stop first, then repair, and a
-// reserve remains for logs, tombstones and state, so that a full node can still prune.
+// Package quota keeps a data directory within its capacity. Client writes stop first, then repair, and then
+// the node's state. The last part is only for the work that frees space, so that a full node can still prune.
 package quota
 
 import (
@@ -22,19 +22,21 @@ const (
 	PriorityClient Priority = iota
 	// PriorityRepair is for repair and hand-off.
 	PriorityRepair
-	// PriorityReserve is for logs, tombstones and state.
+	// PriorityReserve is for the node's state, and for sorting.
 	PriorityReserve
+	// PriorityReclaim is for compactions, and for the logs of removals that the store has admitted.
+	PriorityReclaim
 )
 
 // String returns the name of the priority.
-func (p Priority) String() string { return [...]string{"client", "repair", "reserve"}[p] }
+func (p Priority) String() string { return [...]string{"client", "repair", "reserve", "reclaim"}[p] }
 
 // ErrFull is wrapped by every refusal for lack of space, in the quota or on the filesystem.
 var ErrFull = errors.New("storage is full")
 
 // Account tracks the bytes used under a data directory. It is safe for concurrent use.
 type Account struct {
-	limits  [PriorityReserve + 1]int64
+	limits  [PriorityReclaim + 1]int64
 	ballast ballast
 
 	mutex     sync.Mutex // protects usedBytes
@@ -56,7 +58,8 @@ func Open(fs vfs.FS, capacityBytes int64) (*Account, error) {
 	account.limits[PriorityRepair] = capacityBytes - reserveBytes
 	account.limits[PriorityClient] = account.limits[PriorityRepair] - capacityBytes/20
 	// A node whose capacity was lowered below its usage must still log the deletions that bring it back.
-	account.limits[PriorityReserve] = max(capacityBytes, account.usedBytes+reserveBytes/2)
+	account.limits[PriorityReclaim] = max(capacityBytes, account.usedBytes+reserveBytes/2)
+	account.limits[PriorityReserve] = account.limits[PriorityReclaim] - reserveBytes/4
 	if err := account.ballast.allocate(); err != nil && !errors.Is(err, ErrFull) {
 		return nil, err
 	}
@@ -100,10 +103,10 @@ func isConfinedToEntry(err error) bool {
 	return errors.As(err, &pathError) && !errors.Is(err, syscall.EMFILE)
 }
 
-// Reserve charges bytes to the account, or returns an error wrapping ErrFull. With PriorityReserve it never blocks.
-// With another priority it first restores any ballast that RetryWithReserve gave up, and refuses if it cannot.
+// Reserve charges bytes to the account, or returns an error wrapping ErrFull. From PriorityReserve on it never blocks.
+// With a lower priority it first restores any ballast that RetryWithReserve gave up, and refuses if it cannot.
 func (a *Account) Reserve(priority Priority, bytes int64) error {
-	if priority != PriorityReserve {
+	if priority < PriorityReserve {
 		if err := a.ballast.restore(); err != nil {
 			return err
 		}
@@ -148,12 +151,37 @@ func (a *Account) GetScratchBytes() int64 {
 // RetryWithReserve runs write, and while that fails with ENOSPC gives up a part of the ballast and runs it again.
 // write must be repeatable from its start: a bare fsync is not. A final ENOSPC is also wrapped in ErrFull.
 func (a *Account) RetryWithReserve(write func() error) error {
-	err := write()
-	if vfs.IsNoSpace(err) {
-		err = a.ballast.retry(write, err)
-	}
-	return WrapNoSpace(err)
+	return WrapNoSpace(a.ballast.retry(ballastNames[reclaimPartCount:], write))
 }
+
+// RetryToReclaim is RetryWithReserve for the work that frees space, which may give up the whole ballast.
+func (a *Account) RetryToReclaim(write func() error) error {
+	return WrapNoSpace(a.ballast.retry(ballastNames, write))
+}
+
+// RestoreBallast allocates as much as possible of the ballast that was given up, unless a retry is using it.
+func (a *Account) RestoreBallast() { _ = a.ballast.restore() } // MeasureSpare shows what is still missing.
+
+// Spare is an amount of unused space, which includes the ballast.
+type Spare struct {
+	// UnreservedBytes excludes the reserve of the work that frees space, and is negative if that is incomplete. TotalBytes includes it.
+	UnreservedBytes, TotalBytes int64
+}
+
+// MeasureFilesystemSpare returns the spare space without regard to the quota. It reads no file while the ballast is complete.
+func (a *Account) MeasureFilesystemSpare() Spare {
+	totalBytes := a.ballast.measureAvailable()
+	return Spare{UnreservedBytes: totalBytes - reclaimPartCount*a.ballast.partBytes, TotalBytes: totalBytes}
+}
+
+// MeasureSpare returns the space that both the quota and the filesystem have left.
+func (a *Account) MeasureSpare() Spare {
+	spare, usedBytes := a.MeasureFilesystemSpare(), a.GetUsedBytes()
+	return Spare{min(spare.UnreservedBytes, a.limits[PriorityReserve]-usedBytes), min(spare.TotalBytes, a.limits[PriorityReclaim]-usedBytes)}
+}
+
+// GetReclaimStepBytes returns how much one step of a compaction should write on a full filesystem: half of its part of the ballast.
+func (a *Account) GetReclaimStepBytes() int64 { return reclaimPartCount * a.ballast.partBytes / 2 }
 
 // WrapNoSpace returns err, additionally wrapping ErrFull if it reports a full filesystem.
 func WrapNoSpace(err error) error {

@@ -26,7 +26,7 @@ func openAccount(t *testing.T, fs vfs.FS, capacityBytes int64) *quota.Account {
 
 func TestPrioritiesStopInOrder(t *testing.T) {
 	account := openAccount(t, memfs.New(1), capacityBytes)
-	for _, priority := range []quota.Priority{quota.PriorityClient, quota.PriorityRepair, quota.PriorityReserve} {
+	for _, priority := range []quota.Priority{quota.PriorityClient, quota.PriorityRepair, quota.PriorityReserve, quota.PriorityReclaim} {
 		available := account.GetAvailableBytes(priority)
 		if err := account.Reserve(priority, available); available == 0 || err != nil {
 			t.Errorf("Reserve(%v, %d) = %v, expected success with a positive amount", priority, available, err)

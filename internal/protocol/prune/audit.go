@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store"
 )
 
 // Up to maxSmallBatchCount records and seekBytes, an audit costs mostly messages and syncs. Halving it would only double those.
@@ -33,6 +34,8 @@ type audit struct {
 	goodCopies map[record.Key][]byte
 	// mayPushToFetching allows pushes to members that are still fetching the range themselves.
 	mayPushToFetching bool
+	// space is set once the store has admitted the removal of entries.
+	space *store.RemovalSpace
 	// isLogTooSlow reports that the proofs expired while the intent took more than its share of the proof lifetime.
 	isLogTooSlow bool
 }
@@ -81,11 +84,12 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 		return listed.isProvable(index) && (!listed.entries[index].Damaged || hasGoodCopy)
 	}
 	current.entries = selectItems(listed.entries, isChallenged)
+	isFullyProvable := len(current.entries) == len(listed.entries)
 	if len(current.entries) > 0 {
 		s.AuditRegistry.narrow(current.registration, isChallenged)
 		result = s.proveAndDelete(current)
 	}
-	if len(current.entries) == len(listed.entries) {
+	if isFullyProvable {
 		return result
 	}
 	isGroupFailed, isBlocked := len(listed.listAvailable()) < quorum.Proof, listed.isBlocked() && listed.computeCapacityDigest() == capacity
@@ -102,7 +106,18 @@ func (s *Service) runAudit(current *audit) (result auditResult) {
 }
 
 // proveAndDelete challenges the group, and deletes the records that have a quorum of proofs.
+// While space is short, it leaves a part of the batch to the next pass.
 func (s *Service) proveAndDelete(current *audit) auditResult {
+	var err error
+	if current.space, err = s.Store.ReserveRemoval(current.registration.keys, s.Log.EstimateBatchBytes); err != nil {
+		return auditResult{reason: fmt.Sprintf("cannot write the prune log: %v", err), isGroupFailed: true}
+	}
+	defer current.space.Release()
+	if slices.Contains(current.space.IsSelected, false) {
+		isSelected := func(index int) bool { return current.space.IsSelected[index] }
+		current.entries = selectItems(current.entries, isSelected)
+		s.AuditRegistry.narrow(current.registration, isSelected)
+	}
 	keys, byteCount := current.registration.keys, record.SumSizes(current.entries)
 	reservation, err := s.reserveLog(len(keys))
 	if err != nil {

@@ -10,10 +10,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
 )
+
+// maxOutcomeBackoff is the longest delay between the attempts to log an outcome on a full filesystem.
+const maxOutcomeBackoff = 5 * time.Second
 
 // commitState is what a pruner knows about an audit, under the commit lock, once the intent is durable.
 type commitState struct {
@@ -61,6 +65,9 @@ func (c *commitState) selectDeletions() (deleted proof.Bitmap, changes []prunelo
 
 // commitAudit logs the intent, deletes what the commit rule allows, logs the outcome and frees the space. It returns the number of deletions.
 func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation, intent prunelog.Intent, challengedAt sched.Instant) (int, error) {
+	if err := current.space.Confirm(); err != nil {
+		return 0, fmt.Errorf("log the intent: %w", err)
+	}
 	appendStartedAt := s.Runtime.Now()
 	if err := reservation.AppendIntent(intent); err != nil {
 		return 0, fmt.Errorf("log the intent: %w", err)
@@ -82,10 +89,17 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 	})
 	current.isLogTooSlow = state.age >= state.proofLifetime && appendDuration > state.proofLifetime-s.getMaxRoundTimeout()
 	// The logged interval comes from the monotonic clock, so that a step of the wall clock does not distort it.
-	err := reservation.AppendOutcome(deleted, intent.ChallengedAt.Add(state.age), changes...)
+	decidedAt := intent.ChallengedAt.Add(state.age)
+	err := reservation.AppendOutcome(deleted, decidedAt, changes...)
 	if removal != nil {
 		// The intent is durable, so the log covers the deletion even if the outcome could not be written.
-		err = errors.Join(err, removal.Commit())
+		commitErr := removal.Commit()
+		// Another program has taken the reserved space. The removal returns some, or the operator does.
+		for backoff := (sched.Backoff{First: firstBackoff, Max: maxOutcomeBackoff}); errors.Is(err, quota.ErrFull) && !errors.Is(err, prunelog.ErrFailed); {
+			sched.Sleep(s.Runtime, backoff.NextDelay())
+			err = reservation.AppendOutcome(deleted, decidedAt, changes...)
+		}
+		err = errors.Join(err, commitErr)
 	}
 	s.prunedBytes.Add(int64(record.SumSizes(selectItems(current.entries, deleted.Get))))
 	return deleted.Count(), err

@@ -56,6 +56,7 @@ type recordStore interface {
 	GetFailure() error
 	GetSyncLatency() time.Duration
 	CheckDeviceReads() error
+	ReserveRemoval(keys []record.Key, computeLogBytes func(keyCount int) int64) (*store.RemovalSpace, error)
 	Remove(keys []record.Key) *store.Removal
 	DeferHoles(delay time.Duration)
 	ResumeHoles()

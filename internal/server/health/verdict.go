@@ -108,6 +108,8 @@ var alarmKinds = []struct {
 		Advice: "Keep the node running. Check the disk, and whether another program removes files from the data directory."}},
 	{"cannot save its member table", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,
 		Advice: "Free space on its disk, or restart the node if the error has another cause. The alarm clears with the next save."}},
+	{"cannot free space", api.Problem{Code: CodeAlarm, Health: api.HealthWarning,
+		Advice: "Free some megabytes on its disk, and find the program that takes the space. The node then continues by itself."}},
 	{"the node gives no proofs", api.Problem{Code: CodeAlarm, Health: api.HealthCritical,
 		Advice: "Stop the node and move its data directory to such a filesystem, or let it leave. It still serves its records."}},
 	{"store files were copied", api.Problem{Code: CodeDamagedRecords, Health: api.HealthWarning,

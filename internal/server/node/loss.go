@@ -34,6 +34,9 @@ func (n *Node) listDiskAlarms() (alarms []string) {
 	} else if err := n.membership.GetSaveError(); err != nil {
 		alarms = append(alarms, fmt.Sprintf("the node cannot save its member table, which can delay joins, evictions and repairs: %v", err))
 	}
+	if err := n.store.CheckReclamation(); err != nil && n.getDiskFailure() == nil {
+		alarms = append(alarms, fmt.Sprintf("the node cannot free space: %v", err))
+	}
 	if len(n.store.ListUnverifiedKeys()) > 0 {
 		alarms = append(alarms, "store files were copied or modified, so their records count as copies only once they are verified")
 	}

@@ -188,12 +188,13 @@ func (l *Log) syncAndMark() error {
 
 // writeBytes appends data to the current file. After an error the file has its previous size, or the log has failed.
 func (l *Log) writeBytes(data []byte) error {
-	err := l.account.RetryWithReserve(func() error {
+	err := l.account.RetryToReclaim(func() error {
 		_, err := l.tail.file.WriteAt(data, l.tail.size)
 		return err
 	})
 	if err != nil {
-		return errors.Join(fmt.Errorf("append %d bytes to the prune log: %w", len(data), err), l.recordFailure(l.tail.file.Truncate(l.tail.size)))
+		truncateErr := l.account.RetryToReclaim(func() error { return l.tail.file.Truncate(l.tail.size) }) // Btrfs needs space to cut a file.
+		return errors.Join(fmt.Errorf("append %d bytes to the prune log: %w", len(data), err), l.recordFailure(truncateErr))
 	}
 	l.setSize(l.tail.size + int64(len(data)))
 	return nil

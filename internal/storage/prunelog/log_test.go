@@ -397,7 +397,7 @@ func TestReserveRespectsTheQuota(t *testing.T) {
 	account := m.log.account
 	requireNoError(t, account.Reserve(quota.PriorityRepair, account.GetAvailableBytes(quota.PriorityRepair)))
 	requireNoError(t, m.logBatch(proof.MaxBatchCount))
-	requireNoError(t, account.Reserve(quota.PriorityReserve, account.GetAvailableBytes(quota.PriorityReserve)))
+	requireNoError(t, account.Reserve(quota.PriorityReclaim, account.GetAvailableBytes(quota.PriorityReclaim)))
 	if _, err := m.log.Reserve(1); !errors.Is(err, quota.ErrFull) {
 		t.Errorf("Reserve() = %v, expected ErrFull", err)
 	}

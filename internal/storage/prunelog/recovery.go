@@ -90,13 +90,13 @@ func (l *Log) resumeFile(file *parsedFile, content []byte) error {
 		return err
 	}
 	if file.size != file.committedSize {
-		if err := l.account.RetryWithReserve(func() error { return handle.Truncate(int64(file.validSize)) }); err != nil {
+		if err := l.account.RetryToReclaim(func() error { return handle.Truncate(int64(file.validSize)) }); err != nil {
 			return err
 		}
 		l.setSize(int64(file.validSize))
 		// After a failed fsync the page cache can hold bytes that no later fsync writes, so they are written again.
 		start := max(0, file.committedSize-len(commitMarker))
-		err := l.account.RetryWithReserve(func() error {
+		err := l.account.RetryToReclaim(func() error {
 			_, err := handle.WriteAt(content[start:file.validSize], int64(start))
 			return err
 		})

@@ -43,8 +43,13 @@ func (l *Log) computeBatchQuota(bodySize, keyCount int) int64 {
 	return vfs.RoundUp(int64(entryOverhead+bodySize+len(commitMarker))) + computeOutcomeQuota(keyCount)
 }
 
+// EstimateBatchBytes returns the space of an intent of keyCount keys with its outcome.
+func (l *Log) EstimateBatchBytes(keyCount int) int64 {
+	return l.computeBatchQuota(estimateIntentSize(keyCount), keyCount)
+}
+
 // Reserve reserves quota for an intent of up to keyCount keys and its outcome, or returns an error wrapping
-// quota.ErrFull or ErrFailed. It never blocks.
+// quota.ErrFull or ErrFailed. It never blocks. The caller must leave room for compactions, whose reserve the log may use.
 func (l *Log) Reserve(keyCount int) (*Reservation, error) {
 	if keyCount < 1 || keyCount > proof.MaxBatchCount {
 		return nil, fmt.Errorf("reserve prune log space: keyCount is %d, expected 1 to %d", keyCount, proof.MaxBatchCount)
@@ -52,8 +57,8 @@ func (l *Log) Reserve(keyCount int) (*Reservation, error) {
 	if err := l.GetFailure(); err != nil {
 		return nil, err
 	}
-	bytes := l.computeBatchQuota(estimateIntentSize(keyCount), keyCount)
-	if err := l.account.Reserve(quota.PriorityReserve, bytes); err != nil {
+	bytes := l.EstimateBatchBytes(keyCount)
+	if err := l.account.Reserve(quota.PriorityReclaim, bytes); err != nil {
 		return nil, fmt.Errorf("reserve prune log space for %d keys: %w", keyCount, err)
 	}
 	return &Reservation{log: l, keyCount: keyCount, reservedBytes: bytes}, nil
@@ -70,7 +75,7 @@ func (r *Reservation) AppendIntent(intent Intent) error {
 	}
 	request := &appendRequest{kind: kindIntent, body: intent.encode(), parties: intent.listParties(r.log.certificate)}
 	if shortfall := r.log.computeBatchQuota(len(request.body), len(intent.Keys)) - r.reservedBytes; shortfall > 0 {
-		if err := r.log.account.Reserve(quota.PriorityReserve, shortfall); err != nil {
+		if err := r.log.account.Reserve(quota.PriorityReclaim, shortfall); err != nil {
 			return fmt.Errorf("log intent: %w", err)
 		}
 		r.reservedBytes += shortfall
@@ -89,6 +94,7 @@ func (r *Reservation) AppendIntent(intent Intent) error {
 
 // AppendOutcome returns once it is durable that the intent's keys in deleted, which may be none, were deleted.
 // It refuses a key with fewer than quorum.Proof provers in its group, which is the challenged one except as in changes.
+// After an error that wraps quota.ErrFull, it may be called again.
 func (r *Reservation) AppendOutcome(deleted proof.Bitmap, decidedAt time.Time, changes ...GroupChange) error {
 	if r.intent == nil {
 		return errors.New("log outcome: the reservation has no intent that awaits an outcome")

@@ -95,7 +95,7 @@ func (l *Log) rotateFile() error {
 	}
 	// The seal and the next header take at most one block each.
 	rotationBytes := 2 * vfs.RoundUp(1)
-	if err := l.account.Reserve(quota.PriorityReserve, rotationBytes); err != nil {
+	if err := l.account.Reserve(quota.PriorityReclaim, rotationBytes); err != nil {
 		return fmt.Errorf("rotate prune log: %w", err)
 	}
 	defer l.account.Release(rotationBytes)
@@ -125,7 +125,7 @@ func (l *Log) createFile() error {
 	content, hash := appendEntry(encodePreamble(formatVersion), first, l.key)
 	content = append(content, commitMarker...)
 	name := l.tail.id.formatPath()
-	err := l.account.RetryWithReserve(func() error {
+	err := l.account.RetryToReclaim(func() error {
 		if err := l.makeDirectory(); err != nil {
 			return err
 		}

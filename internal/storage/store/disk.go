@@ -86,7 +86,7 @@ func (d *disk) write(file vfs.File, content []byte, offset int64) error {
 
 // truncate durably shortens file. Every error is sticky, because the bytes that remain would be taken for live entries.
 func (d *disk) truncate(file vfs.File, size int64) error {
-	if err := d.account.RetryWithReserve(func() error { return file.Truncate(size) }); err != nil { // Btrfs needs space to cut a file.
+	if err := d.account.RetryToReclaim(func() error { return file.Truncate(size) }); err != nil { // Btrfs needs space to cut a file.
 		return d.fail(err)
 	}
 	return d.sync(file)

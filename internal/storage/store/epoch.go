@@ -56,7 +56,7 @@ func (s *Store) startEpoch() error {
 	if err := s.writeLogRecords(appendEpochs(appendEpochs(nil, epoch), s.epochs...)); err != nil {
 		return err
 	}
-	err := s.account.RetryWithReserve(func() error {
+	err := s.account.RetryToReclaim(func() error {
 		if len(s.epochs) == 0 {
 			return createEmptyFile(s.disk.fs, epoch.formatName())
 		}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
@@ -168,7 +169,7 @@ func (s *Store) cacheFooters(maxBytes int64) error {
 	}
 	slices.SortFunc(cacheable, func(a, b *segment) int { return cmp.Compare(a.salt, b.salt) })
 	var cachedBytes map[*segment]int64
-	file, err := s.replaceFile(footerCacheName, totalBytes, func(file vfs.File) (err error) {
+	file, err := s.replaceFile(quota.PriorityReserve, footerCacheName, totalBytes, func(file vfs.File) (err error) {
 		s.readFooterCache(func(previous *footerReader) { cachedBytes, err = s.copyFooters(file, cacheable, previous) })
 		return err
 	})

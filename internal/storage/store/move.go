@@ -40,7 +40,11 @@ func (s *Store) setUnfinishedOutput(entries []indexEntry) {
 func (s *Store) moveEntries(entries []indexEntry, job *rewriteJob) (unmoved []indexEntry, err error) {
 	output := s.drawSegment(kindSorted)
 	output.state, output.chargedBytes = stateInstalling, edgeBytes+sumSizes(entries)+int64(len(entries))*getStoredBytes(0)
-	if err := s.account.Reserve(quota.PriorityReserve, output.chargedBytes); err != nil {
+	priority := quota.PriorityReserve
+	if job.isCompaction {
+		priority = quota.PriorityReclaim
+	}
+	if err := s.account.Reserve(priority, output.chargedBytes); err != nil {
 		return nil, err
 	}
 	s.setUnfinishedOutput(entries)
@@ -74,7 +78,7 @@ func (s *Store) moveEntries(entries []indexEntry, job *rewriteJob) (unmoved []in
 
 func (s *Store) runWithBallast(mayUseBallast bool, write func() error) error {
 	if mayUseBallast {
-		return s.account.RetryWithReserve(write)
+		return s.account.RetryToReclaim(write)
 	}
 	return write()
 }

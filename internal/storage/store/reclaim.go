@@ -40,6 +40,7 @@ func (s *Store) runReclaimer() {
 		s.sealSegments()
 		holeDelay := s.takeHoleDelay()
 		err = errors.Join(err, s.freeSegments(holeDelay == 0), s.removeLeftovers(), s.syncFreedSpace(), s.checkpointLog())
+		s.recordReclaimResult(stepHoles, err)
 		return min(s.salvageSegments(), cmp.Or(holeDelay, sched.Forever)), err
 	})
 }
@@ -141,7 +142,7 @@ func (s *Store) truncateDeadTail(target *segment) error {
 		return nil
 	}
 	err := s.files.useFile(target, func(file vfs.File) error {
-		return s.account.RetryWithReserve(func() error { return s.disk.modify(func() error { return file.Truncate(size) }) })
+		return s.account.RetryToReclaim(func() error { return s.disk.modify(func() error { return file.Truncate(size) }) })
 	})
 	if err != nil {
 		return err
@@ -218,7 +219,7 @@ func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) er
 		for _, hole := range holes.subtract(lostTail) {
 			punch := func() error { return file.PunchHole(int64(hole.start), hole.getLength()) }
 			startedAt := s.runtime.Now()
-			if err := s.account.RetryWithReserve(func() error { return s.disk.modify(punch) }); err != nil {
+			if err := s.account.RetryToReclaim(func() error { return s.disk.modify(punch) }); err != nil {
 				return err
 			}
 			s.yieldToUploads(startedAt)

@@ -58,7 +58,7 @@ func recoverStore(runtime sched.Runtime, filesystem vfs.FS, account *quota.Accou
 // recoverDirectory makes what the last process left durable, and then indexes it.
 func (s *Store) recoverDirectory() error {
 	fs, isWritable := s.disk.fs, s.disk.getFailure() == nil
-	if err := s.account.RetryWithReserve(func() error { return fs.MakeDirectory(directoryName) }); err != nil {
+	if err := s.account.RetryToReclaim(func() error { return fs.MakeDirectory(directoryName) }); err != nil {
 		return err
 	}
 	names, err := listDirectory(fs)
@@ -73,7 +73,7 @@ func (s *Store) recoverDirectory() error {
 		}
 	}
 	if !slices.Contains(names, tombstoneLogName) {
-		if err := s.account.RetryWithReserve(func() error { return createEmptyFile(fs, tombstoneLogName) }); err != nil {
+		if err := s.account.RetryToReclaim(func() error { return createEmptyFile(fs, tombstoneLogName) }); err != nil {
 			return err
 		}
 	}
@@ -173,13 +173,13 @@ func (s *Store) recoverCatalog(log logContent, version int, hasDuplicates bool) 
 	}
 	if log.hasReadError || log.isSuperseded {
 		// The copies under the unread or disabled tombstones are indexed again. Those tombstones must never take effect after that.
-		if err := s.account.RetryWithReserve(s.rewriteLog); err != nil {
+		if err := s.account.RetryToReclaim(s.rewriteLog); err != nil {
 			s.disk.fs.Fail(fmt.Errorf("replace the unreadable or outdated file %s: %w", tombstoneLogName, err))
 			return nil
 		}
 	} else if s.isLossPending && slices.ContainsFunc(s.segments, log.lacksLostGaps) {
 		// The next Open may not find those gaps by itself: tombstones that are yet to be punched can make up for their holes.
-		_ = s.account.RetryWithReserve(s.rewriteLog) // The checkpoint after AcknowledgeLosses tries again, and an I/O error is sticky.
+		_ = s.account.RetryToReclaim(s.rewriteLog) // The checkpoint after AcknowledgeLosses tries again, and an I/O error is sticky.
 	}
 	if mayHaveRemovedCopies := s.isLossPending || len(log.correctedTombstones) > 0; mayHaveRemovedCopies || hasDuplicates {
 		// An interrupted rewrite also leaves duplicates, whose space a full store needs.
@@ -214,7 +214,7 @@ func findFormatVersion(names []string) (version int) {
 }
 
 func (s *Store) writeFormatMarker(oldVersion int) error {
-	err := s.account.RetryWithReserve(func() error {
+	err := s.account.RetryToReclaim(func() error {
 		if oldVersion > 0 {
 			return s.disk.fs.Rename(formatMarkerName(oldVersion), formatMarkerName(formatVersion))
 		}

@@ -79,7 +79,7 @@ func (s *Store) takeHoleDelay() time.Duration {
 	now := s.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now >= s.holesDueAt {
+	if now >= s.holesDueAt || s.isCompactionBlocked {
 		s.holesDueAt = 0
 	}
 	return max(s.holesDueAt.Sub(now), 0)

@@ -39,6 +39,9 @@ func (s *Store) runRewriter() {
 }
 
 func (r *rewriter) runPass() (time.Duration, error) {
+	if r.isSpaceRequested.Swap(false) {
+		r.abortReordering()
+	}
 	if err := r.dropObsoleteFooters(); err != nil {
 		return sched.Forever, err
 	}
@@ -73,15 +76,21 @@ func (r *rewriter) runCompaction() (time.Duration, error) {
 	r.mutex.Lock()
 	r.isCompactionBlocked = err != nil
 	r.mutex.Unlock()
+	r.recordReclaimResult(stepCompaction, err)
 	if r.reclaimSignal.Notify(); err == nil {
 		return 0, nil
 	}
-	if r.reordering != nil { // The compaction may need the space of the copies that it has moved.
+	r.abortReordering()
+	r.pendingRewriteBytes.Store(0) // Nothing is sorted until the compaction succeeds.
+	return sched.Forever, err
+}
+
+// abortReordering frees the space of the copies that a running sort or merge has moved.
+func (r *rewriter) abortReordering() {
+	if r.reordering != nil {
 		r.endJob(r.reordering)
 		r.reordering = nil
 	}
-	r.pendingRewriteBytes.Store(0) // Nothing is sorted until the compaction succeeds.
-	return sched.Forever, err
 }
 
 // listAwaitedKeys returns the keys whose removal compactions wait for. Without holes, each step of a join would otherwise
@@ -103,8 +112,13 @@ func (r *rewriter) startCompaction(sources []*segment) (*rewriteJob, error) {
 	if err := r.truncateDeadTail(sources[0]); err != nil {
 		return nil, err
 	}
-	maxBytes := max(minOutputBytes, r.measureSpareBytes(r.account.GetAvailableBytes(quota.PriorityReserve)))
-	job := &rewriteJob{sources: sources, isCompaction: true, mayUseBallast: maxBytes == minOutputBytes}
+	// Each output wastes about a block, which a step of minOutputBytes may not regain.
+	stepBytes := max(minOutputBytes, min(r.account.GetReclaimStepBytes(), r.account.MeasureSpare().TotalBytes/2))
+	if r.runtime.Now() < r.diskBudgetEndsAt {
+		stepBytes = min(stepBytes, r.diskBudget)
+	}
+	maxBytes := max(stepBytes, r.measureSpareBytes(r.account.GetAvailableBytes(quota.PriorityReclaim)))
+	job := &rewriteJob{sources: sources, isCompaction: true, mayUseBallast: maxBytes == stepBytes}
 	r.mutex.RLock()
 	job.layout, job.skipsLarge = r.buildLayout(), !r.isPunchUnsupported
 	r.mutex.RUnlock()

@@ -200,7 +200,7 @@ func (s *Store) writeSalvageFile(source vfs.File, owner salt, lost extentSet) er
 	previous, _ := s.disk.fs.Stat(name) // The quota has counted nothing if this fails.
 	var output vfs.File
 	err = s.account.RetryWithReserve(func() (err error) {
-		output, err = s.replaceFile(name, sizeBytes, func(file vfs.File) error {
+		output, err = s.replaceFile(quota.PriorityReserve, name, sizeBytes, func(file vfs.File) error {
 			var offset int64
 			return encodeLostData(source, lost, func(encoded []byte) error {
 				offset += int64(len(encoded))

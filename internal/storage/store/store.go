@@ -92,6 +92,12 @@ type Store struct {
 	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
 	hasServedRequest atomic.Bool
 
+	// admissionMutex is held during ReserveRemoval. reservedRemovalBytes sums every RemovalSpace, and confirmedRemovalBytes the confirmed ones.
+	admissionMutex                              sched.Mutex
+	reservedRemovalBytes, confirmedRemovalBytes atomic.Int64
+	// isSpaceRequested is set by a removal that lacks space, and cleared by the rewriter.
+	isSpaceRequested atomic.Bool
+
 	isClosed, areReadErrorsPermanent atomic.Bool
 	// missingData is constant after Open.
 	missingData []string
@@ -140,19 +146,21 @@ type Store struct {
 	leftovers           map[string]int64
 	isPunchUnsupported  bool
 	isCompactionBlocked bool
+	reclaimFailures     [reclaimStepCount]failureStreak
 }
 
 func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) *Store {
 	monitor := diskhealth.Wrap(runtime, fs)
 	s := &Store{
 		runtime: runtime, account: account, options: options,
-		disk:          &disk{runtime: runtime, fs: monitor, account: account},
-		files:         &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
-		log:           tombstoneLog{mutex: sched.NewMutex(runtime)},
-		streamMutex:   sched.NewMutex(runtime),
-		directSlots:   sched.NewSemaphore(runtime, directQueueDepth),
-		tasks:         sched.NewTaskGroup(runtime, 5),
-		reclaimSignal: runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
+		disk:           &disk{runtime: runtime, fs: monitor, account: account},
+		files:          &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
+		log:            tombstoneLog{mutex: sched.NewMutex(runtime)},
+		streamMutex:    sched.NewMutex(runtime),
+		admissionMutex: sched.NewMutex(runtime),
+		directSlots:    sched.NewSemaphore(runtime, directQueueDepth),
+		tasks:          sched.NewTaskGroup(runtime, 5),
+		reclaimSignal:  runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
 		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
 		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
 	}

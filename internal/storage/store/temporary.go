@@ -11,7 +11,7 @@ import (
 
 // replaceFile durably replaces name by the sizeBytes that write puts into an empty file, and returns that file open.
 // After an error that is not sticky, name is unchanged. The caller charges the new file to the quota.
-func (s *Store) replaceFile(name string, sizeBytes int64, write func(vfs.File) error) (vfs.File, error) {
+func (s *Store) replaceFile(priority quota.Priority, name string, sizeBytes int64, write func(vfs.File) error) (vfs.File, error) {
 	s.mutex.RLock()
 	_, isLeftover := s.leftovers[name]
 	s.mutex.RUnlock()
@@ -19,7 +19,7 @@ func (s *Store) replaceFile(name string, sizeBytes int64, write func(vfs.File) e
 		return nil, errors.New("the previous temporary file of " + name + " is not yet removed")
 	}
 	sizeBytes = vfs.RoundUp(sizeBytes)
-	if err := s.account.Reserve(quota.PriorityReserve, sizeBytes); err != nil {
+	if err := s.account.Reserve(priority, sizeBytes); err != nil {
 		return nil, err
 	}
 	file, err := s.disk.create(name + temporarySuffix)

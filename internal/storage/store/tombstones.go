@@ -98,7 +98,7 @@ func (s *Store) appendToLog() error {
 
 // writeLogRecords durably appends encoded. The caller holds the log's mutex.
 func (s *Store) writeLogRecords(encoded []byte) error {
-	err := s.account.RetryWithReserve(func() error { return s.disk.write(s.log.file, encoded, s.log.size) })
+	err := s.account.RetryToReclaim(func() error { return s.disk.write(s.log.file, encoded, s.log.size) })
 	if err == nil {
 		err = s.disk.sync(s.log.file)
 	}
@@ -170,7 +170,7 @@ func (s *Store) checkpointLog() error {
 	if !isDue {
 		return nil
 	}
-	return s.account.RetryWithReserve(s.rewriteLog)
+	return s.account.RetryToReclaim(s.rewriteLog)
 }
 
 // rewriteLog replaces the log by the entries, tombstones and gaps of the existing segments. The caller holds the log's mutex.
@@ -201,7 +201,7 @@ func (s *Store) rewriteLog() error {
 	if err := s.disk.syncDirectory(); err != nil { // The unlinks must be durable before their tombstones are dropped.
 		return err
 	}
-	file, err := s.replaceFile(tombstoneLogName, neededBytes, func(file vfs.File) error { return s.disk.write(file, encoded, 0) })
+	file, err := s.replaceFile(quota.PriorityReclaim, tombstoneLogName, neededBytes, func(file vfs.File) error { return s.disk.write(file, encoded, 0) })
 	if err != nil {
 		return err
 	}

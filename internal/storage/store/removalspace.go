@@ -1,0 +1,174 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// A removal costs log entries and tombstones at once. If its records are small and scattered, only a compaction returns their space.
+//
+// Invariant: the admitted removals leave room for a step of a compaction, except those whose own holes exceed their cost.
+
+const (
+	// A removal waits up to removalSpaceTimeout for the space that earlier ones free.
+	removalSpaceTimeout      = 5 * time.Second
+	removalSpacePollInterval = 50 * time.Millisecond
+	// minCompactionBytes covers the output and the tombstones of a step of minOutputBytes.
+	minCompactionBytes = 2 * minOutputBytes
+	// Below minNarrowedCount records, the fixed part of their log entries is most of the cost.
+	minNarrowedCount = 256
+)
+
+// removalBudget is the space that is available to one more removal.
+type removalBudget struct {
+	quota.Spare
+	// isReclaiming reports that earlier removals are yet to return their space.
+	isReclaiming bool
+}
+
+// allowsRemoval is the admission rule for a removal that writes costBytes, and whose holes free holeBytes.
+func (b removalBudget) allowsRemoval(costBytes, holeBytes int64) bool {
+	switch {
+	case holeBytes >= costBytes:
+		return costBytes <= b.TotalBytes
+	case b.isReclaiming:
+		return costBytes <= b.UnreservedBytes
+	default: // No compaction is due before further records are removed.
+		return costBytes <= max(b.UnreservedBytes, b.TotalBytes-minCompactionBytes)
+	}
+}
+
+// RemovalSpace is the space of the log entries and tombstones of one removal. One task at a time calls its methods.
+type RemovalSpace struct {
+	// IsSelected is parallel to the keys of ReserveRemoval. At least one is selected.
+	IsSelected []bool
+
+	store                *Store
+	costBytes, holeBytes int64
+	isConfirmed          bool
+}
+
+// ReserveRemoval reserves space for the removal of keys, or of some if space is short. computeLogBytes returns what the caller
+// writes for a number of them. The error wraps quota.ErrFull.
+func (s *Store) ReserveRemoval(keys []record.Key, computeLogBytes func(keyCount int) int64) (*RemovalSpace, error) {
+	computeCost := func(keyCount int) int64 {
+		return computeLogBytes(keyCount) + computeTombstoneBytes(keyCount) + edgeBytes
+	}
+	space := &RemovalSpace{IsSelected: slices.Repeat([]bool{true}, len(keys)), store: s, costBytes: computeCost(len(keys))}
+	deadline := s.runtime.Now().Add(removalSpaceTimeout)
+	s.admissionMutex.Lock()
+	defer s.admissionMutex.Unlock()
+	budget := s.awaitRemovalBudget(space.costBytes, deadline)
+	var err error
+	if space.costBytes > budget.UnreservedBytes {
+		err = space.narrowToBudget(keys, budget, computeCost)
+	}
+	if s.recordReclaimResult(stepRemoval, err); err != nil {
+		return nil, err
+	}
+	s.reservedRemovalBytes.Add(space.costBytes)
+	return space, nil
+}
+
+// computeTombstoneBytes returns the most that count tombstones take in the log and its mirror.
+func computeTombstoneBytes(count int) int64 { return 2 * tombstoneSize * int64(count) }
+
+// awaitRemovalBudget returns once costBytes fit outside the reserve, once no more space is about to be freed, or at deadline.
+func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (budget removalBudget) {
+	for {
+		s.account.RestoreBallast()
+		reservedBytes := s.reservedRemovalBytes.Load()
+		if budget.Spare = s.subtractPromises(s.account.MeasureSpare(), reservedBytes); costBytes <= budget.UnreservedBytes {
+			return budget
+		}
+		s.isSpaceRequested.Store(true)
+		s.ResumeHoles()
+		s.EndRemovals()
+		budget.isReclaiming = reservedBytes > 0 || s.GetStats().UnreclaimedBytes > 0
+		if !budget.isReclaiming || s.runtime.Now() >= deadline {
+			budget.Spare = s.subtractPromises(s.account.MeasureSpare(), reservedBytes) // The reclaimer may just have finished.
+			return budget
+		}
+		sched.Sleep(s.runtime, removalSpacePollInterval)
+	}
+}
+
+// subtractPromises returns what promisedBytes and the queued tombstones leave of spare.
+func (s *Store) subtractPromises(spare quota.Spare, promisedBytes int64) quota.Spare {
+	s.mutex.RLock()
+	promisedBytes += computeTombstoneBytes(len(s.queuedTombstones))
+	s.mutex.RUnlock()
+	return quota.Spare{UnreservedBytes: spare.UnreservedBytes - promisedBytes, TotalBytes: spare.TotalBytes - promisedBytes}
+}
+
+// narrowToBudget selects the keys of the segment that is closest to its compaction, as far as budget allows.
+// Removals from all segments alike could use up the space before any of them is worth compacting.
+func (r *RemovalSpace) narrowToBudget(keys []record.Key, budget removalBudget, computeCost func(keyCount int) int64) error {
+	s := r.store
+	items := s.newBatchReader(keys, checkCRC).unread
+	deadShares := map[*segment]float64{}
+	runInBatches(s.mutex.RLocker(), len(items), func(index int) {
+		owner := items[index].owner
+		deadShares[owner] = float64(owner.dead.remainderBytes) / float64(owner.dataEnd)
+	})
+	slices.SortStableFunc(items, func(a, b batchItem) int { return cmp.Compare(deadShares[b.owner], deadShares[a.owner]) })
+	count := min(len(items), minNarrowedCount)
+	for count < len(items) && items[count].owner == items[0].owner {
+		count++
+	}
+	for ; count > 0; count /= 2 {
+		if r.costBytes, r.holeBytes = computeCost(count), s.measureHoles(items[:count]); budget.allowsRemoval(r.costBytes, r.holeBytes) {
+			clear(r.IsSelected)
+			for _, item := range items[:count] {
+				r.IsSelected[item.keyIndex] = true
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: a removal needs %d bytes, and %d are spare beside the reserve for compactions", quota.ErrFull, r.costBytes, max(budget.UnreservedBytes, 0))
+}
+
+// measureHoles returns the space that the removal of items frees without a compaction.
+func (s *Store) measureHoles(items []batchItem) (holeBytes int64) {
+	s.mutex.RLock()
+	isPunchUnsupported := s.isPunchUnsupported
+	s.mutex.RUnlock()
+	if isPunchUnsupported {
+		return 0
+	}
+	copies := make([]location, len(items))
+	for index, item := range items {
+		copies[index] = item.location
+	}
+	for _, group := range s.groupBySegment(copies) {
+		for _, removed := range group.extents {
+			holeBytes += removed.getWholeBlocks().getLength()
+		}
+	}
+	return holeBytes
+}
+
+// Confirm must precede the first write. It returns an error that wraps quota.ErrFull if another program has taken the space meanwhile.
+func (r *RemovalSpace) Confirm() error {
+	s := r.store
+	r.isConfirmed = true
+	earlierBytes := s.confirmedRemovalBytes.Add(r.costBytes) - r.costBytes
+	budget := removalBudget{Spare: s.subtractPromises(s.account.MeasureFilesystemSpare(), earlierBytes)}
+	if !budget.allowsRemoval(r.costBytes, r.holeBytes) {
+		return fmt.Errorf("%w: the %d bytes that were reserved for a removal are no longer free", quota.ErrFull, r.costBytes)
+	}
+	return nil
+}
+
+// Release must be called once, after the removal is committed or given up.
+func (r *RemovalSpace) Release() {
+	if r.store.reservedRemovalBytes.Add(-r.costBytes); r.isConfirmed {
+		r.store.confirmedRemovalBytes.Add(-r.costBytes)
+	}
+}
