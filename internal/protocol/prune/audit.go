@@ -1,6 +1,7 @@
 package prune
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -148,7 +149,9 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 			intent.Group = append(intent.Group, challenged.member.Certificate)
 		}
 		if result.deletedCount, err = s.commitAudit(current, reservation, intent, r.startedAt); err != nil {
-			s.Logger.Error("cannot commit an audit", "error", err)
+			if !errors.Is(err, errStopping) {
+				s.Logger.Error("cannot commit an audit", "error", err)
+			}
 			return auditResult{reason: err.Error(), isGroupFailed: true, hasWastedReads: true}
 		}
 	}

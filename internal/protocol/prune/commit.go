@@ -65,6 +65,10 @@ func (c *commitState) selectDeletions() (deleted proof.Bitmap, changes []prunelo
 
 // commitAudit logs the intent, deletes what the commit rule allows, logs the outcome and frees the space. It returns the number of deletions.
 func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation, intent prunelog.Intent, challengedAt sched.Instant) (int, error) {
+	defer s.commitCount.Add(-1)
+	if s.commitCount.Add(1); s.isStopping.Load() {
+		return 0, errStopping
+	}
 	if err := current.space.Confirm(); err != nil {
 		return 0, fmt.Errorf("log the intent: %w", err)
 	}
@@ -95,7 +99,7 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 		// The intent is durable, so the log covers the deletion even if the outcome could not be written.
 		commitErr := removal.Commit()
 		// Another program has taken the reserved space. The removal returns some, or the operator does.
-		for backoff := (sched.Backoff{First: firstBackoff, Max: maxOutcomeBackoff}); errors.Is(err, quota.ErrFull) && !errors.Is(err, prunelog.ErrFailed); {
+		for backoff := (sched.Backoff{First: firstBackoff, Max: maxOutcomeBackoff}); errors.Is(err, quota.ErrFull) && !errors.Is(err, prunelog.ErrFailed) && !s.isStopping.Load(); {
 			sched.Sleep(s.Runtime, backoff.NextDelay())
 			err = reservation.AppendOutcome(deleted, decidedAt, changes...)
 		}

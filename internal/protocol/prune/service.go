@@ -105,6 +105,10 @@ type Service struct {
 
 	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
 
+	// commitCount is the number of calls of commitAudit in progress.
+	commitCount atomic.Int32
+	isStopping  atomic.Bool
+
 	mutex        sync.Mutex // protects blockedCells
 	blockedCells []api.BlockedCell
 }

@@ -23,12 +23,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/server/node"
 )
 
-const (
-	// departureLinger keeps the gateway up after a leave, so that a polling client can tell it from a crash.
-	departureLinger = 2 * time.Second
-	// saveTimeout keeps a hung disk from blocking an exit. Nothing acknowledged depends on the saved state.
-	saveTimeout = 5 * time.Second
-)
+// departureLinger keeps the gateway up after a leave, so that a polling client can tell it from a crash.
+const departureLinger = 2 * time.Second
 
 // Options are the arguments of Run.
 type Options struct {
@@ -148,16 +144,5 @@ func Run(ctx context.Context, options Options) error {
 	case <-ctx.Done():
 		logger.Info("node is stopping", "cause", context.Cause(ctx))
 	}
-	return errors.Join(err, server.Close(), saveState(running))
-}
-
-func saveState(running *node.Node) error {
-	saved := make(chan error, 1)
-	go func() { saved <- running.Stop() }()
-	select {
-	case err := <-saved:
-		return err
-	case <-time.After(saveTimeout):
-		return fmt.Errorf("save node state: the disk did not finish within %v", saveTimeout)
-	}
+	return errors.Join(err, server.Close(), runStop(sched.System{}, disk, running.Stop))
 }

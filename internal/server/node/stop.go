@@ -16,10 +16,13 @@ const digestPageSize = 512
 // The process should exit afterwards. A node with a failed disk saves what it can, without a seal.
 func (n *Node) Stop() error {
 	sealer := n.membership.GetSealer()
+	n.store.BeginStop()                                                  // The fsyncs below would otherwise compete with a queue of uploads.
 	n.checkpoints.SaveCheckpoints(n.membership.GetLocalState().Retained) // The next start may stay unconfirmed.
 	sealer.EndVotes()
 	n.replication.Replica.Store.RefusePuts(n.runtime)
-	if n.store.FlushCatalog() != nil || n.getDiskFailure() != nil {
+	n.prune.EndDeletions() // The next start must find the keys of the seal.
+	// A slow read or rewrite, which getDiskFailure would report, casts no doubt on what is durable.
+	if n.store.FinishStop() != nil || n.log.GetFailure() != nil {
 		return n.SaveState()
 	}
 	summary := membership.StoreSummary{Keys: n.digestKeys()}

@@ -117,11 +117,15 @@ func (s *Store) catalogBeforeUnlink(dead *segment) error {
 	}
 }
 
-// runCataloger updates the catalog catalogInterval after a write.
+// runCataloger updates the catalog and the stamps catalogInterval after a write or a hole.
 func (s *Store) runCataloger() {
 	s.runTask(s.catalogSignal, func() (time.Duration, error) {
 		s.closeSignal.Wait(catalogInterval)
-		return sched.Forever, s.FlushCatalog()
+		err := s.FlushCatalog()
+		if err == nil {
+			s.flushStamps()
+		}
+		return sched.Forever, err
 	})
 }
 

@@ -119,7 +119,7 @@ func (l *lane) commitGroup(group []*laneRequest) (err error) {
 
 func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull bool, err error) {
 	s := l.store
-	if err = s.checkWritable(); err == nil && l.writer == nil {
+	if err = s.checkRunning(); err == nil && l.writer == nil {
 		err = l.openSegment()
 	}
 	if err == nil {

@@ -105,7 +105,7 @@ func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry, job *re
 			stepStartedAt = s.runtime.Now()
 			records, arena = s.gatherRecords(step, arena)
 		}
-		if err := s.checkWritable(); err != nil {
+		if err := s.checkRunning(); err != nil {
 			return nil, nil, err
 		}
 		count := countWithinBudget(entries[:len(records)], moveSyncBytes)

@@ -29,7 +29,7 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 			return fmt.Errorf("put record %s: size is %d bytes, limit %d bytes", stored.Key, len(stored.Data), record.MaxSize)
 		}
 	}
-	if err := s.checkWritable(); err != nil {
+	if err := s.checkRunning(); err != nil {
 		return err
 	}
 	check := s.BeginDiskCheck()
@@ -72,7 +72,9 @@ func (s *Store) selectMissing(priority quota.Priority, records []record.Record, 
 			timeout = diskhealth.ReadQueueTimeout
 		}
 		err := s.RunRead(diskhealth.ReadDuplicate, timeout, func() {
-			reader.visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
+			if !s.isStopping.Load() { // Otherwise the write of the records fails.
+				reader.visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
+			}
 		})
 		if err != nil {
 			return nil, false, err

@@ -205,7 +205,9 @@ func (s *Store) findLostTail(target *segment, holes extentSet) (_ extentSet, err
 }
 
 func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) error {
-	if len(holes) == 0 {
+	s.holeMutex.Lock()
+	defer s.holeMutex.Unlock()
+	if len(holes) == 0 || s.isStopping.Load() {
 		return nil
 	}
 	lostTail, tailErr := s.findLostTail(target, holes)
@@ -246,5 +248,6 @@ func (s *Store) punchExtents(target *segment, isSealed bool, holes extentSet) er
 	target.punched, target.punchedBytes = punched, target.punchedBytes+holes.getLength()
 	s.layoutVersion++
 	s.rewriteSignal.Notify()
+	s.catalogSignal.Notify()
 	return tailErr
 }

@@ -39,6 +39,9 @@ func (s *Store) runRewriter() {
 }
 
 func (r *rewriter) runPass() (time.Duration, error) {
+	if r.isStopping.Load() {
+		return sched.Forever, nil
+	}
 	if r.isSpaceRequested.Swap(false) {
 		r.abortReordering()
 	}

@@ -98,7 +98,10 @@ type Store struct {
 	// isSpaceRequested is set by a removal that lacks space, and cleared by the rewriter.
 	isSpaceRequested atomic.Bool
 
-	isClosed, areReadErrorsPermanent atomic.Bool
+	// holeMutex is held from a hole until its segment has the new stamp.
+	holeMutex sched.Mutex
+
+	isClosed, isStopping, areReadErrorsPermanent atomic.Bool
 	// missingData is constant after Open.
 	missingData []string
 	// hasUnknownSegment reports that the latest CheckRestoredData listed a segment file that is not in segments.
@@ -158,6 +161,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		log:            tombstoneLog{mutex: sched.NewMutex(runtime)},
 		streamMutex:    sched.NewMutex(runtime),
 		admissionMutex: sched.NewMutex(runtime),
+		holeMutex:      sched.NewMutex(runtime),
 		directSlots:    sched.NewSemaphore(runtime, directQueueDepth),
 		tasks:          sched.NewTaskGroup(runtime, 5),
 		reclaimSignal:  runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),

@@ -8,7 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
-// cleanStopTimeout is the daemon's, after which it exits without a seal.
+// cleanStopTimeout is that of a supervisor, which then kills the node before its seal.
 const cleanStopTimeout = 5 * time.Second
 
 var cleanStopFaults = []fault{

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
+
+// fullCapacityBytes has a ballast of 2 MiB.
+const fullCapacityBytes = 64 << 20
+
+func computeTestLogBytes(keyCount int) int64 { return vfs.RoundUp(int64(2560 + 72*keyCount)) }
+
+// pruneBatch removes some of keys as a pruner does, and returns the others. It calls beforeCommit where that gathers proofs.
+func (f *fixture) pruneBatch(keys []record.Key, beforeCommit func()) (remaining []record.Key) {
+	space, err := f.ReserveRemoval(keys, computeTestLogBytes)
+	if err != nil {
+		return keys
+	}
+	defer space.Release()
+	var selected []record.Key
+	for index, key := range keys {
+		if space.IsSelected[index] {
+			selected = append(selected, key)
+		} else {
+			remaining = append(remaining, key)
+		}
+	}
+	beforeCommit()
+	content := make([]byte, computeTestLogBytes(len(selected)))
+	writeLog := func() error { return vfs.ReplaceFile(f.fs, fmt.Sprint("log-", selected[0]), content) }
+	if space.Confirm() != nil || f.account.Reserve(quota.PriorityReclaim, int64(len(content))) != nil || f.account.RetryToReclaim(writeLog) != nil {
+		return keys
+	}
+	_ = f.Remove(selected).Commit() // The store keeps trying.
+	return remaining
+}
+
+// pruneConcurrently returns the number of records that remain after an hour.
+func (f *fixture) pruneConcurrently(records []record.Record, beforeCommit func()) (remainingCount int) {
+	tasks, deadline := sched.NewTaskGroup(f.process, 64), f.process.Now().Add(time.Hour)
+	for keys := range slices.Chunk(getKeys(records), 2000) {
+		tasks.Go(func() {
+			for len(keys) > 0 && f.process.Now() < deadline {
+				keys = f.pruneBatch(keys, beforeCommit)
+				f.sleep(time.Second)
+			}
+			remainingCount += len(keys)
+		})
+	}
+	tasks.Wait()
+	return remainingCount
+}
+
+// putUnsorted stores records in arrival segments, and returns them in key order.
+func (f *fixture) putUnsorted(records []record.Record) []record.Record {
+	for batch := range slices.Chunk(records, minClientBulkCount-1) {
+		f.check(f.Put(quota.PriorityClient, batch))
+	}
+	return sortRecords(records)
+}
+
+func (f *fixture) fillFilesystem() { f.fs.SetLimit(f.fs.GetAllocatedBytes()) }
+
+func TestFullStoreFreesTheSpaceOfScatteredRecords(t *testing.T) {
+	for name, testCase := range map[string]struct{ beforeAudits, beforeCommit func(*fixture) }{
+		"filesystem": {(*fixture).fillFilesystem, func(*fixture) {}},
+		"quota": {func(f *fixture) {
+			f.check(f.account.Reserve(quota.PriorityReserve, f.account.GetAvailableBytes(quota.PriorityReserve)))
+		}, func(*fixture) {}},
+		"filesystem that fills during the audits": {func(f *fixture) {
+			f.process.Go(func() {
+				f.sleep(time.Millisecond)
+				f.fillFilesystem()
+			})
+		}, func(f *fixture) { f.sleep(2 * time.Millisecond) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+				records := f.putUnsorted(makeEqualRecords(1, 80_000, 200))
+				testCase.beforeAudits(f)
+				remainingCount := f.pruneConcurrently(records[:len(records)/2], func() { testCase.beforeCommit(f) })
+				if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 || f.CheckReclamation() != nil {
+					t.Errorf("%d surplus records and %d unreclaimed bytes remain, and CheckReclamation = %v, expected none", remainingCount, f.GetStats().UnreclaimedBytes, f.CheckReclamation())
+				}
+				f.checkContent(records[len(records)/2:])
+			})
+		})
+	}
+}
+
+func TestStateCannotTakeTheReserveOfCompactions(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := f.putUnsorted(makeEqualRecords(1, 8000, 1000))
+		f.fillFilesystem()
+		for index, err := 0, error(nil); err == nil; index++ {
+			err = f.account.ReplaceFile(f.fs, fmt.Sprint("state-", index), make([]byte, vfs.BlockSize), new(int64))
+		}
+		remainingCount := f.pruneConcurrently(records[:len(records)/2], func() {})
+		if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 {
+			t.Errorf("%d surplus records and %d unreclaimed bytes remain, expected none", remainingCount, f.GetStats().UnreclaimedBytes)
+		}
+	})
+}
+
+func TestBlockedCompactionIsReportedUntilItSucceeds(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := f.putUnsorted(makeEqualRecords(1, 2000, 1000))
+		f.remove(records[:200])
+		f.fs.SetLimit(0)
+		if f.sleep(time.Hour); !errors.Is(f.CheckReclamation(), quota.ErrFull) {
+			t.Errorf("CheckReclamation = %v without any space, expected ErrFull", f.CheckReclamation())
+		}
+		f.fs.SetLimit(fullCapacityBytes)
+		if f.sleep(2 * maxRetryDelay); f.CheckReclamation() != nil {
+			t.Errorf("CheckReclamation = %v with space, expected nil", f.CheckReclamation())
+		}
+	})
+}
+
+func TestRemovalLeavesRoomForACompaction(t *testing.T) {
+	spare := quota.Spare{UnreservedBytes: 100, TotalBytes: 1000 + minCompactionBytes}
+	for _, testCase := range []struct {
+		name                string
+		isReclaiming        bool
+		maxBytes, holeBytes int64
+	}{
+		{"during a compaction", true, spare.UnreservedBytes, 0},
+		{"with nothing to compact", false, 1000, 0},
+		{"with holes that exceed the cost", true, spare.TotalBytes, 2 * spare.TotalBytes},
+	} {
+		budget := removalBudget{spare, testCase.isReclaiming}
+		if !budget.allowsRemoval(testCase.maxBytes, testCase.holeBytes) || budget.allowsRemoval(testCase.maxBytes+1, testCase.holeBytes) {
+			t.Errorf("%s: the greatest allowed cost is not %d bytes", testCase.name, testCase.maxBytes)
+		}
+	}
+}
+
+func TestShortSpaceGoesToOneSegment(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: 1 << 20}, fullCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 40_000, 200)
+		sorted := f.putUnsorted(records)
+		f.remove(records[20_000:20_001])
+		f.check(f.account.Reserve(quota.PriorityReserve, f.account.GetAvailableBytes(quota.PriorityReserve)))
+		keys := getKeys(sorted[:8000])
+		space, err := f.ReserveRemoval(keys, computeTestLogBytes)
+		f.check(err)
+		_, expected := f.findCopy(records[20_001].Key)
+		for index, key := range keys {
+			if _, owner := f.findCopy(key); space.IsSelected[index] != (owner == expected) {
+				t.Errorf("IsSelected[%d] = %t, expected the keys of the only segment with dead bytes", index, space.IsSelected[index])
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,33 @@
+package mutation
+
+func init() {
+	const space, commit = "storage/store/removalspace.go", "protocol/prune/commit.go"
+	byStore := func(name string) detector { return detectByTest("storage/store", name) }
+	byPruner := func(name string) detector { return detectByTest("protocol/prune", name) }
+	registerMutations("removalspace", []mutation{
+		{"removals take the space of compactions", byStore("TestFullStoreFreesTheSpaceOfScatteredRecords"), []edit{
+			{space, "return costBytes <= b.UnreservedBytes", "return true"},
+			{space, "return costBytes <= max(b.UnreservedBytes, b.TotalBytes-minCompactionBytes)", "return true"},
+		}},
+		{"a removal ignores that its space was taken", byStore("TestFullStoreFreesTheSpaceOfScatteredRecords"), []edit{
+			{space, "if !budget.allowsRemoval(r.costBytes, r.holeBytes) {", "if !budget.allowsRemoval(r.costBytes, r.holeBytes) && false {"},
+		}},
+		{"the state takes the whole ballast", byStore("TestStateCannotTakeTheReserveOfCompactions"), []edit{
+			{"platform/quota/quota.go", "ballastNames[reclaimPartCount:]", "ballastNames"},
+		}},
+		{"short space goes to any segment", byStore("TestShortSpaceGoesToOneSegment"), []edit{{space, "deadShares[b.owner], deadShares[a.owner]", "deadShares[a.owner], deadShares[b.owner]"}}},
+		{"a blocked compaction is not reported", byStore("TestBlockedCompactionIsReportedUntilItSucceeds"), []edit{
+			{"storage/store/rewriter.go", "r.recordReclaimResult(stepCompaction, err)", ""},
+		}},
+		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},
+	})
+	registerMutations("stop", []mutation{
+		{"a stop waits for the queued puts", byStore("TestStopFailsTheQueuedPuts"), []edit{{"storage/store/lane.go", "s.checkRunning()", "s.checkWritable()"}}},
+		{"a stop logs no stamps", byStore("TestRestartAfterHolesVerifiesNoSegment"), []edit{{"storage/store/stop.go", "s.flushStamps()", ""}}},
+		{"the stamps of holes wait for another write", byStore("TestRestartAfterHolesVerifiesNoSegment"), []edit{{"storage/store/reclaim.go", "s.catalogSignal.Notify()", ""}}},
+		{"deletions follow the seal", byPruner("TestNoDeletionFollowsEndDeletions"), []edit{{commit, "Add(1); s.isStopping.Load()", "Add(1); false"}}},
+		{"a stop ends at its first check", detectByTest("server/daemon", "TestStopWaitsForASlowDiskButNotForAHungOne"), []edit{
+			{"server/daemon/stop.go", "hang > maxStopHang", "hang > 0"},
+		}},
+	})
+}
