@@ -161,5 +161,5 @@ func (n *Network) DepartureTimeout() time.Duration {
 // LeaseDuration is how long a member may vote after it sent the heartbeats that renewed its lease.
 func (n *Network) LeaseDuration() time.Duration { return n.DepartureTimeout() / 2 }
 
-// ProofLifetime is the longest time from a challenge to the deletion that relies on it.
+// ProofLifetime is the longest time from a challenge to the decision to delete that relies on it.
 func (n *Network) ProofLifetime() time.Duration { return max(n.Scale(time.Minute), 2*time.Second) }
