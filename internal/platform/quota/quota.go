@@ -139,13 +139,13 @@ func (a *Account) GetAvailableBytes(priority Priority) int64 {
 	return max(0, a.limits[priority]-a.GetUsedBytes())
 }
 
-// GetScratchBytes returns the available bytes of which temporary copies may take a part. While uploads
+// GetScratchBytes returns the available bytes of which temporary copies may take half. While uploads
 // are accepted, that leaves out the space that only repair may use, so that the copies do not stop them.
 func (a *Account) GetScratchBytes() int64 {
 	if clientBytes := a.GetAvailableBytes(PriorityClient); clientBytes > 0 {
-		return max(clientBytes, a.limits[PriorityReserve]-a.limits[PriorityRepair])
+		return max(clientBytes, a.limits[PriorityReclaim]-a.limits[PriorityRepair])
 	}
-	return a.GetAvailableBytes(PriorityReserve)
+	return min(a.GetAvailableBytes(PriorityReclaim), 2*a.GetAvailableBytes(PriorityReserve))
 }
 
 // RetryWithReserve runs write, and while that fails with ENOSPC gives up a part of the ballast and runs it again.
