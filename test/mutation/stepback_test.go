@@ -13,7 +13,7 @@ func init() {
 			{"protocol/membership/exit.go", "view.ActiveCount > quorum.PanelSize+1", "view.ActiveCount > quorum.MaxMissing"},
 		}},
 		{"a leave ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsALeave"), []edit{
-			{"protocol/membership/exit.go", "append(v.exits.ListSubjects(), v.position)...", "v.position"},
+			{"protocol/membership/exit.go", "v.hasFullGroupsWithout(v.position)", "v.publisher.GetLocalState().Ring.HasFullGroups(v.position)"},
 		}},
 		{"an eviction ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsAnEviction"), []edit{
 			{"protocol/membership/evictionvote.go", "excluded = append(excluded, v.exits.ListSubjects()...)", ""},

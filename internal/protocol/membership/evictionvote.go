@@ -95,7 +95,7 @@ func (v *evictionVoter) decideEviction(collectorKey identity.PublicKey, request 
 		IsAbstaining: localState.IsActivationUnconfirmed || now < v.confirmation.abstainingUntil,
 	}
 	hasVoted := grantor.HasVoted(getMemberID(known.Member))
-	if !signer.MaySign(v.network.DepartureTimeout()) || !hasVoted && !v.keepsGroupsFull(known.Member) {
+	if !signer.MaySign(v.network.DepartureTimeout()) || !v.keepsGroupsFull(known.Member) {
 		return nil, vote
 	}
 	if request.IsPoll {
@@ -106,18 +106,23 @@ func (v *evictionVoter) decideEviction(collectorKey identity.PublicKey, request 
 	return known.Member, v.grants.buildVote(known.Member)
 }
 
-// keepsGroupsFull drops the votes that have been decided, and reports whether every ring keeps a group of active members
-// if the others, the reserved ones and the announced exits succeed together with one against subject. The caller holds mutex.
+// keepsGroupsFull reports whether subject is in no group, or hasFullGroupsWithout it. The caller holds mutex.
 func (v *evictionVoter) keepsGroupsFull(subject *identity.Member) bool {
+	return v.hasFullGroupsWithout(subject.Position()) || subject.State != identity.StateActive
+}
+
+// hasFullGroupsWithout drops the votes that have been decided, and reports whether every ring keeps a group of active members
+// if the others, the reserved ones and the announced exits succeed together with the exit of position. The caller holds mutex.
+func (v *evictionVoter) hasFullGroupsWithout(position placement.Position) bool {
 	view, grantor := v.publisher.GetLocalState().View, &v.grants.grantor
 	grantor.Votes = slices.DeleteFunc(grantor.Votes, func(vote lease.MemberID) bool {
 		member := view.GetMember(vote.Position)
 		return member == nil || member.Incarnation > vote.Incarnation
 	})
-	excluded := append(v.reservations.ListSubjects(v.runtime.Now()), subject.Position())
+	excluded := append(v.reservations.ListSubjects(v.runtime.Now()), position)
 	excluded = append(excluded, v.exits.ListSubjects()...)
 	for _, vote := range grantor.Votes {
 		excluded = append(excluded, vote.Position)
 	}
-	return subject.State != identity.StateActive || view.Ring.HasFullGroups(excluded...)
+	return view.Ring.HasFullGroups(excluded...)
 }

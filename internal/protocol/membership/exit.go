@@ -10,12 +10,12 @@ import (
 
 // This file orders a step back against the leaves and evictions that would leave a ring short together with it.
 
-// ReserveLeave reports whether every ring keeps a group of active members without this node and the announced exits.
+// ReserveLeave reports whether every ring keeps a group of active members without this node, the announced exits and the pending evictions.
 // The node then refuses the steps back that its leave excludes.
 func (v *evictionVoter) ReserveLeave() bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !v.publisher.GetLocalState().Ring.HasFullGroups(append(v.exits.ListSubjects(), v.position)...) {
+	if !v.hasFullGroupsWithout(v.position) {
 		return false
 	}
 	if v.directory.getSelf().State == identity.StateActive {

@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -74,7 +75,11 @@ func (u *ledgerUpdater) applyViewToLedger(localState *LocalState, change *viewCh
 	ledger, next := &localState.Ledger, change.Next
 	var evictedKeys, otherKeys record.RangeSet
 	for _, exit := range change.Exits {
-		u.addFormerHolder(ledger, exit.Tenure, exit.Keys)
+		// The groups of the network file, or of a partly copied table, may never have existed. The node has not voted in them,
+		// and is suspect wherever it may have been the successor of a real holder.
+		if u.directory.tableState == lifecycle.TableEstablished {
+			u.addFormerHolder(ledger, exit.Tenure, exit.Keys)
+		}
 		ledger.RemoveEntrant(exit.Position, exit.Keys)
 		if slices.ContainsFunc(change.Departures, func(member *identity.Member) bool {
 			return member.Position() == exit.Position && len(member.Evictions) > 0

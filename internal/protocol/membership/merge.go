@@ -213,6 +213,7 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 		switch {
 		case member.Position() == m.position:
 			// The node was evicted or has an old disk. Neither its lease nor its comparisons apply to the adopted record.
+			m.leases.holder.NoteAdoptedRecord(previous, member)
 			m.own.repairSelf()
 			m.leases.dropLease()
 		case from == originLocal:

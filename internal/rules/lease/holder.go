@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
@@ -119,6 +120,16 @@ func (h *Holder) AcceptGrants(round *Round) bool {
 	h.Basis = round.current
 	h.disputedSince = 0
 	return isChanged
+}
+
+// NoteAdoptedRecord is for a node that replaces own by a later record from the network, because its disk is old.
+// After a return, the basis of own is from before an eviction that all know of, so the node drops it as the return did.
+// A raise that is the only lost change may be an assumed eviction, which the node must assume again.
+func (h *Holder) NoteAdoptedRecord(own, adopted *identity.Member) {
+	isOnlyRaised := adopted.State == own.GetState() && adopted.GetStateSequence() == own.GetStateSequence()+1
+	if adopted.Incarnation > own.Incarnation && !isOnlyRaised {
+		h.Basis = Basis{}
+	}
 }
 
 // FinishRound returns the action after round. hasLease is the node's state at now.

@@ -91,3 +91,12 @@ func (b Backlog) IsDue() bool {
 
 // IsOverdue reports whether several snapshots have been missed.
 func (b Backlog) IsOverdue() bool { return Backlog{Count: b.Count / 4, Age: b.Age / 4}.IsDue() }
+
+// minUncoveredRoundCount checks, an hour apart, outlast the longest deferred repair.
+const minUncoveredRoundCount = 6
+
+// AllowsSigning reports whether a registrar signs a due snapshot, if uncoveredCount ranges have lacked checkpoints in each of roundCount checks.
+// An undecided cell never gets one, and must not stop retirement everywhere. The marker keeps its missing keys unavailable.
+func (b Backlog) AllowsSigning(uncoveredCount, roundCount int) bool {
+	return uncoveredCount == 0 || b.IsOverdue() && roundCount >= minUncoveredRoundCount
+}

@@ -26,7 +26,8 @@ type coverageCheck struct {
 	config Config
 	marker retirement.Tenure
 	// uncovered has the keys that the answers of the finished rounds leave uncovered.
-	uncovered record.RangeSet
+	uncovered  record.RangeSet
+	roundCount int
 	// unasked has the members that the current round has yet to ask, and answers the uncovered keys of those that have replied.
 	unasked []placement.Position
 	answers map[placement.Position]record.RangeSet
@@ -62,6 +63,7 @@ func (c *coverageCheck) runStep() (isFinished bool) {
 		return false
 	}
 	c.uncovered, c.answers = listUncovered(view.Ring, c.uncovered, c.answers), nil
+	c.roundCount++
 	return true
 }
 

@@ -44,11 +44,21 @@ func (s *Service) signSnapshot(delegation identity.Delegation) (err error) {
 			return err
 		}
 	}
-	if draft.UncoveredRangeCount > 0 {
+	if !s.config.Membership.MeasureBacklog().AllowsSigning(draft.UncoveredRangeCount, s.countCheckRounds()) {
 		return fmt.Errorf("%d ranges lack checkpoints, the first from %s to %s",
 			draft.UncoveredRangeCount, draft.Uncovered[0].First, draft.Uncovered[0].Last)
 	}
-	s.config.Logger.Info("signed a membership snapshot", "floor", draft.Floor, "retired_count", draft.RetiredCount)
+	s.config.Logger.Info("signed a membership snapshot", "floor", draft.Floor, "retired_count", draft.RetiredCount, "uncovered_range_count", draft.UncoveredRangeCount)
 	issuer := identity.Issuer{Authority: s.config.Network.Authority, Key: s.config.Key, Delegation: delegation}
 	return s.config.Statements.Publish([]identity.Statement{retirement.Draft{Floor: draft.Floor, Body: draft.Body}.Sign(issuer)})
+}
+
+// countCheckRounds returns how often the node has asked for the checkpoints of the latest marker.
+func (s *Service) countCheckRounds() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.check == nil {
+		return 0
+	}
+	return s.check.roundCount
 }
