@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 // The emptied member starts from the network file, in which the evicted founder is in nearly every group.
@@ -78,5 +80,37 @@ func TestUncoveredRangeOnlyDelaysRetirement(t *testing.T) {
 			actual := len(registrar.run.node.ListMembers())
 			f.require(actual == step.expectedCount, "the registrar has %d records after %d more days, expected %d", actual, step.dayCount, step.expectedCount)
 		}
+	})
+}
+
+// The newcomer cannot inherit the checkpoints of the 3 intact members, and then displaces one of those before it has caught up.
+func TestKnownBugNewcomerDisplacesTheThirdCheckpoint(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "k141-undecided-cell-stops-retirement", 20, func(f *guardFixture) error {
+		destroyed := f.evictAndCheckpoint()
+		f.addFilter(wire.MethodVerifyCheckpoints, func(packet *simnet.Packet, _, _ *member) {
+			if packet.Request != nil {
+				packet.Message = wire.StatusBusy.NewReply()
+			}
+		})
+		f.limitResponders(wire.MethodSummarize, f.getGroup()[groupSize-1])
+		for _, m := range f.getGroup()[:4] {
+			f.wipeDisk(m)
+		}
+		f.restartAndSettle(f.getGroup()...)
+		f.joinAtKey()
+		f.removeFilters()
+		f.sleep(f.networkFile.Scale(30 * time.Minute))
+		unwritten := f.saved.Key
+		unwritten[len(unwritten)-1]++
+		err := f.readThrough(f.getFarthest(), unwritten)
+		if errors.Is(err, api.ErrNotFound) {
+			return nil
+		}
+		f.expectLossAlarm("before the revocation", time.Second, true)
+		f.revokeMembers([]*member{destroyed})
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.requireRead("after the revocation", f.getFarthest(), unwritten, api.ErrNotFound)
+		return err
 	})
 }
