@@ -27,9 +27,9 @@ func TestLeaveCountsASavedVote(t *testing.T) {
 func TestRepeatedVoteKeepsGroupsFull(t *testing.T) {
 	n := startTestNetwork(t, 8)
 	subject := n.services[0].GetLocalState().Self
+	n.isolate(0)
 	n.addSavedVote(1, subject)
 	n.applyEvents(2, lifecycle.EventLeave)
-	n.isolate(0)
 	n.scheduler.RunFor(2 * n.file.DepartureTimeout())
 	request := &wire.Evict{Position: subject.Position(), Incarnation: subject.Incarnation}
 	if voted, _ := n.services[1].decideEviction(n.keys[3], request); voted != nil {

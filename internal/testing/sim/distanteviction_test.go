@@ -64,7 +64,7 @@ func TestPowerLossNeedsNoDistantMember(t *testing.T) {
 func TestEmptiedMembersWaitForDepartures(t *testing.T) {
 	t.Parallel()
 	for name, method := range map[string]wire.Method{"evicted": wire.MethodCompareTombstones, "retired": wire.MethodFetchStatements} {
-		runGuardTest(t, name, 20, func(f *guardFixture) {
+		runGuardTest(t, name, 23, func(f *guardFixture) {
 			holder, tracked := f.evictHolder()
 			if f.sleep(4 * f.networkFile.DepartureTimeout()); method == wire.MethodFetchStatements {
 				for f.getKnownState(f.members[0], holder) != "" {
@@ -73,7 +73,7 @@ func TestEmptiedMembersWaitForDepartures(t *testing.T) {
 				}
 			}
 			nearest := f.listNearest(tracked.Key, slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool { return m == holder }))
-			emptied, intact := nearest[:16], nearest[16:]
+			emptied, intact := nearest[:19], nearest[19:]
 			f.addFilter(method, func(packet *simnet.Packet, sender, _ *member) {
 				if packet.Request != nil && slices.Contains(intact, sender) && (packet.Request.Class != transport.ClassControl || name == "evicted") {
 					packet.Message = wire.StatusBusy.NewReply()
