@@ -1,6 +1,6 @@
-# A home returned to two undialable relays every 31 s
+# K104: a home returned to two undialable relays every 31 s
 
-- **Found by** `TestHomeReplacesRelaysThatAcceptNoConnections`, which took 44, 75 or 106 s, or timed out. The test was right, and is unchanged. No release has the rule that failed.
+- **Found by** `TestHomeReplacesRelaysThatAcceptNoConnections`, which took 44, 75 or 106 s, or timed out. The test was right, and is unchanged.
 - **Cause.** A relay whose dial-backs fail [refuses homes that have another relay](homes-keep-undialable-relays.md). A home's two `keepReservation` loops start together and have the same timers, and each decided on `frameNoOtherRelay` without regard to the other's pending request. The logs of slow runs show this cycle:
   1. Both renewals leave within one round trip. Each counts the other reservation, so both are refused.
   2. After 1 s, the loops ask the same two relays, which are advertised or connected and so come first. Neither request sees a reservation, both claim priority, and both are granted.
@@ -24,3 +24,6 @@ Runs of the namespace test at f9a6f465, side by side on 2 cores of a loaded mach
 | Unmodified | Fixed | 30 | 0 | 0 | 0 |
 | Debug logs, 50 ms of sleep in `AllowReserve` | Before the fix | 0 | 0 | 0 | 20 |
 | The same, in a later batch | Fixed | 20 | 0 | 0 | 0 |
+
+A later check ran 12 copies at once beside 6 busy loops on 3 cores: all passed in 45 s. `TestOpenLoopQueuesRequestsBeyondPendingLimit`, which a review suspected for its sleep, passed 100 of 100 there.
+The sleeps in `TestTestersWithoutIPv4DoNotRejectAnIPv4Address` and in the test of the emulated disk precede a fault, so a slow machine makes those tests easier and cannot fail them.
