@@ -3,16 +3,16 @@ package mutation
 func init() {
 	registerMutations("tombstone", []mutation{
 		{"a newcomer gets no tombstones", detectByTest("protocol/membership", "TestNewcomerPullsEveryTombstone"), []edit{
-			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != h.directory.getTombstoneDigest() {", "if false {"},
+			{"protocol/membership/tombstonepull.go", "pull.comparePrefix(0, 0) && pull.fetchMissing()", "true"},
 		}},
 		{"an old table revives members", detectByTest("testing/sim", "TestOldTableRevivesNobody"), []edit{
-			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != h.directory.getTombstoneDigest() {", "if false {"},
+			{"protocol/membership/tombstonepull.go", "pull.comparePrefix(0, 0) && pull.fetchMissing()", "true"},
 		}},
 		{"newcomers probe no evicted member", detectByTest("testing/sim", "TestRestartOfNewcomersWithAnOldTombstoneRaisesNoAlarm"), []edit{
-			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != h.directory.getTombstoneDigest() {", "if false {"},
+			{"protocol/membership/tombstonepull.go", "pull.comparePrefix(0, 0) && pull.fetchMissing()", "true"},
 		}},
 		{"newcomers know of no evicted holder", detectByTest("testing/sim", "TestNewcomersRememberAnEvictedHolder"), []edit{
-			{"protocol/membership/heartbeat.go", "if reply.TombstoneDigest != h.directory.getTombstoneDigest() {", "if false {"},
+			{"protocol/membership/tombstonepull.go", "pull.comparePrefix(0, 0) && pull.fetchMissing()", "true"},
 		}},
 		{"old evictions are a newcomer's former holders", detectByTest("protocol/membership", "TestNewcomerPullsEveryTombstone"), []edit{
 			{"protocol/membership/publish.go", "b.departures = b.departures[:last]", ""},
