@@ -120,10 +120,17 @@ func newTokenListCommand() *cobra.Command {
 
 func newTokenUpdateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "update --data-dir DIR NAME --quota SIZE", Short: "Change a token's quota", Args: cobra.ExactArgs(1)}
-	var quota datadir.Size
-	command.Flags().Var(&quota, "quota", quotaUsage)
+	quotaText := command.Flags().String("quota", "", "the most that the token may upload, as a `size` such as 10GB, or \"unlimited\"")
 	cobra.CheckErr(command.MarkFlagRequired("quota"))
 	return bindTokenCommand(command, func(directory tokens.Directory, arguments []string) error {
+		var quota datadir.Size
+		if *quotaText != "unlimited" {
+			if err := quota.Set(*quotaText); err != nil {
+				return fmt.Errorf("--quota: %w", err)
+			} else if quota == 0 {
+				return fmt.Errorf(`--quota %s is ambiguous: give "unlimited" to remove the limit, or "1B" to refuse every upload`, *quotaText)
+			}
+		}
 		return directory.SetQuota(arguments[0], int64(quota))
 	})
 }

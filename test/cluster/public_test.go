@@ -79,7 +79,8 @@ func TestPublicGateway(t *testing.T) {
 	// Receipts and checks need only 5 holders.
 	cluster.runDevnet("kill", nodes[5].Name)
 	cluster.runDevnet("pause", nodes[6].Name)
-	runCommand(t, "token", "update", "--data-dir", dataDirectory, "clerk", "--quota", "0")
+	requireFailure(t, "ambiguous", "token", "update", "--data-dir", dataDirectory, "clerk", "--quota", "0")
+	runCommand(t, "token", "update", "--data-dir", dataDirectory, "clerk", "--quota", "unlimited")
 	for _, name := range []string{"put", "import"} {
 		receiptPath := filepath.Join(t.TempDir(), "receipt")
 		runCommand(t, name, "--gateway", gateway, "--token", token, "--receipt", receiptPath, filepath.Dir(secondPath))

@@ -3,10 +3,11 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/server/denylist"
@@ -31,8 +32,10 @@ func loadAccessConfig(
 		Token: settings.Token, Tokens: tokens.NewRegistry(tokens.GetDirectory(dataDirectory)), TrustsLocalUsers: settings.TrustLocalUsers, Logger: logger,
 		AccessLogPath: resolvePath(cmp.Or(settings.AccessLog, defaultAccessLogName)), LogsAllUploads: settings.AccessLog != "",
 	}
-	if _, err := os.Stat(filepath.Dir(config.AccessLogPath)); err != nil {
-		return config, fmt.Errorf("gateway.access_log: %w", err)
+	if config.LogsAllUploads {
+		if err := checkAccessLog(config.AccessLogPath); err != nil {
+			return config, fmt.Errorf("gateway.access_log: %w", err)
+		}
 	}
 	if settings.Denylist != "" {
 		file, err := denylist.OpenFile(resolvePath(settings.Denylist))
@@ -43,4 +46,16 @@ func loadAccessConfig(
 		go file.WatchChanges(ctx, logger)
 	}
 	return config, nil
+}
+
+// checkAccessLog fails if the file at path does not open, unless its disk is full or has failed: such a node must still start.
+func checkAccessLog(path string) error {
+	file, err := gateway.OpenAccessLog(path)
+	if err == nil {
+		return file.Close()
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
 }

@@ -62,8 +62,9 @@ type ruleSet struct {
 //
 // A rule applies once it has been read, and ends only with a valid and complete version that lacks it.
 type File struct {
-	path  string
-	rules atomic.Pointer[ruleSet]
+	path      string
+	rules     atomic.Pointer[ruleSet]
+	isInvalid atomic.Bool
 	// The fields below describe the last version that was read.
 	version  fileVersion
 	digest   [sha256.Size]byte
@@ -103,6 +104,9 @@ func (f *File) IsCIDDenied(id cid.Cid, path string) bool {
 	return f.isDeniedByAny(func(list *List) bool { return list.IsCIDDenied(id, path) })
 }
 
+// IsInvalid reports whether the last Reload has returned an error. It is safe for concurrent use.
+func (f *File) IsInvalid() bool { return f != nil && f.isInvalid.Load() }
+
 func (f *File) isDeniedByAny(isDenied func(*List) bool) bool {
 	if f == nil {
 		return false
@@ -121,6 +125,7 @@ func readVersion(path string) (fileVersion, error) {
 
 // Reload applies the changes of the file up to now, and returns the defect of its current version. Calls must not overlap.
 func (f *File) Reload(now time.Time) (isChanged bool, err error) {
+	defer func() { f.isInvalid.Store(err != nil) }()
 	writers := findWriters(f.path) // A write that ends after this call changes the version below.
 	version, err := readVersion(f.path)
 	if err != nil {

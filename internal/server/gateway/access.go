@@ -37,6 +37,8 @@ func getCaller(r *http.Request) caller {
 type accessPolicy struct {
 	token, adminToken string
 	tokens            *tokens.Registry
+	tokenCalls        *diskCalls
+	tokenList         *fileHealth
 	// isExposed is true if the configuration exposes the gateway: by its listen address, or by a token for use behind a proxy.
 	isExposed   bool
 	crossOrigin *http.CrossOriginProtection
@@ -44,11 +46,13 @@ type accessPolicy struct {
 	trustsLocalUsers bool
 }
 
-func newAccessPolicy(config Config) accessPolicy {
+func newAccessPolicy(config Config, tokenList *fileHealth) accessPolicy {
 	return accessPolicy{
 		token:       config.Token,
 		adminToken:  config.AdminToken,
 		tokens:      config.Tokens,
+		tokenCalls:  newDiskCalls(),
+		tokenList:   tokenList,
 		isExposed:   config.Token != "" || config.ListenAddress != "" && !isLoopback(config.ListenAddress),
 		crossOrigin: http.NewCrossOriginProtection(),
 
@@ -110,7 +114,7 @@ func (p *accessPolicy) identifyWriter(r *http.Request) (caller, error) {
 	if needsToken && secret == "" {
 		return caller{}, errNoToken
 	}
-	token, hasNamedTokens, err := p.tokens.FindToken(secret)
+	token, hasNamedTokens, err := p.findToken(secret)
 	switch {
 	case err != nil:
 		return caller{}, fmt.Errorf("read the gateway's tokens: %w", err)
@@ -125,6 +129,23 @@ func (p *accessPolicy) identifyWriter(r *http.Request) (caller, error) {
 		return caller{}, newError(schema.CodeForbidden, "%s from %s needs a token, and this gateway has none configured", r.Method, r.RemoteAddr)
 	}
 	return caller{}, checkHost(r)
+}
+
+// findToken is tokens.Registry.FindToken with a timeout, which that has itself for an empty secret.
+func (p *accessPolicy) findToken(secret string) (token *tokens.Token, hasNamedTokens bool, err error) {
+	if secret == "" {
+		return p.tokens.FindToken("")
+	}
+	var found *tokens.Token // The call can outlive this function.
+	var isRequired bool
+	err = p.tokenCalls.runCall(func() (err error) {
+		found, isRequired, err = p.tokens.FindToken(secret)
+		return err
+	}, nil)
+	if p.tokenList.setOutcome(err); err != nil {
+		return nil, true, err
+	}
+	return found, isRequired, nil
 }
 
 var errNoToken = newError(schema.CodeUnauthorized, "missing, wrong or revoked token: send \"Authorization: Bearer TOKEN\", or set FENWICK_TOKEN for the CLI; "+
@@ -153,7 +174,10 @@ func getClientAddress(r *http.Request) netip.Addr {
 	address, _ := netip.ParseAddr(stripPort(r.RemoteAddr)) // The listener is TCP.
 	if address.IsLoopback() {
 		chain := strings.Join(r.Header["X-Forwarded-For"], ",")
-		if forwarded, err := netip.ParseAddr(strings.TrimSpace(chain[strings.LastIndex(chain, ",")+1:])); err == nil {
+		last := strings.TrimSpace(chain[strings.LastIndex(chain, ",")+1:])
+		if forwarded, err := netip.ParseAddr(last); err == nil {
+			address = forwarded
+		} else if forwarded, err := netip.ParseAddr(stripPort(last)); err == nil { // Some proxies write ADDRESS:PORT or [ADDRESS].
 			address = forwarded
 		}
 	}

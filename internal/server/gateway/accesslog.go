@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
+	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 )
 
 type accessEvent string
@@ -45,21 +46,24 @@ type accessLog struct {
 	mutex         sync.Mutex // protects the end of the file
 }
 
-// appendEntry adds the time and the caller of r to entry. It opens the file each time, so a rename rotates the log.
-func (l *accessLog) appendEntry(r *http.Request, entry accessEntry) error {
-	token := getCaller(r).token
-	if l.path == "" || token == nil && !l.hasAllUploads {
+// isLogged reports whether the log has the uploads with token, which is nil for any but a named one.
+func (l *accessLog) isLogged(token *tokens.Token) bool {
+	return l.path != "" && (token != nil || l.hasAllUploads)
+}
+
+// appendEntry adds the time and token, which may be nil, to entry. It opens the file each time, so a rename rotates the log.
+func (l *accessLog) appendEntry(token *tokens.Token, entry accessEntry) error {
+	if !l.isLogged(token) {
 		return nil
 	}
-	entry.Time, entry.Address = time.Now().UTC(), getClientAddress(r).String()
-	if token != nil {
+	if entry.Time = time.Now().UTC(); token != nil {
 		entry.Token = token.Name
 	}
 	line, err := encodeJSON(entry)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := OpenAccessLog(l.path)
 	if err == nil {
 		err = errors.Join(l.appendLine(file, line), file.Close())
 	}
@@ -67,6 +71,11 @@ func (l *accessLog) appendEntry(r *http.Request, entry accessEntry) error {
 		return fmt.Errorf("write the access log: %w", err)
 	}
 	return nil
+}
+
+// OpenAccessLog opens the access log at path for appending. A pipe without a reader is an error, and does not block.
+func OpenAccessLog(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE|syscall.O_NONBLOCK, 0o600)
 }
 
 // logFile is the subset of os.File that appendLine calls.

@@ -43,6 +43,7 @@ func limitUnsentBytes(connection *net.TCPConn) {
 // coalescingConn appends writes to pending while that is not nil.
 type coalescingConn struct {
 	*net.TCPConn
+	connectionState
 	mutex    sync.Mutex // protects the fields below, and orders the writes
 	pending  []byte
 	isBroken bool

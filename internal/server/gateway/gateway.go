@@ -84,6 +84,10 @@ type Gateway struct {
 	limiters             rateLimiters
 	receiptBudget        *semaphore.Weighted
 	accessLog            accessLog
+	uploadCalls          *diskCalls
+	uploadFiles          *fileHealth
+	connections          *connectionLimiter
+	work                 *workLimiter
 	revocationMutex      sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
 	stallTimeout         time.Duration
 	headRetryTimeout     time.Duration
@@ -102,6 +106,8 @@ func New(config Config) *Gateway {
 		config.Logger = slog.Default()
 	}
 	documentBudget := newReadBudget()
+	healthNode := &gatewayHealthNode{Node: config.Node, denylist: config.Denylist, lacksAdminToken: config.AdminToken == "" && config.DataDirectory != ""}
+	config.Node = healthNode
 	g := &Gateway{
 		node:                 withholdingNode{config.Node, config.Denylist},
 		network:              config.Network,
@@ -109,7 +115,11 @@ func New(config Config) *Gateway {
 		dataDirectory:        config.DataDirectory,
 		pruneLogDirectory:    config.PruneLogDirectory,
 		logger:               config.Logger,
-		access:               newAccessPolicy(config),
+		access:               newAccessPolicy(config, &healthNode.tokenList),
+		uploadCalls:          newDiskCalls(),
+		uploadFiles:          &healthNode.uploadFiles,
+		connections:          newConnectionLimiter(),
+		work:                 newWorkLimiter(),
 		accessLog:            accessLog{path: config.AccessLogPath, hasAllUploads: config.LogsAllUploads},
 		uploadBudget:         semaphore.NewWeighted(budgetBytes),
 		readBudget:           newReadBudget(),
@@ -130,6 +140,7 @@ func New(config Config) *Gateway {
 	g.server = &http.Server{
 		Handler:        g,
 		ConnContext:    attachConnection,
+		ConnState:      g.connections.observeState,
 		ReadTimeout:    headerTimeout,
 		WriteTimeout:   responseTimeout,
 		IdleTimeout:    idleTimeout,
@@ -150,26 +161,26 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"POST /v1/check":           g.checkCopies,
 		"POST /v1/receipts":        g.serveReceipts,
 		"GET /v1/status":           g.serveStatus,
-		"GET /v1/members":          g.documentBudget.limitStream(g.serveMembers),
-		"GET /v1/local/keys":       g.documentBudget.limitStream(g.serveLocalKeys),
+		"GET /v1/members":          g.documentBudget.limitStream(g.work.limitStream(g.serveMembers)),
+		"GET /v1/local/keys":       g.documentBudget.limitStream(g.work.limitStream(g.serveLocalKeys)),
 		"GET /v1/local/directory":  g.serveDataDirectory,
 		"POST /v1/leave":           g.access.requireAdmin(g.startLeave),
 		"POST /v1/members/sync":    requireOperator(g.syncMembers),
 		"POST /v1/revocations":     requireOperator(g.applyRevocations),
 		"POST /v1/invitations":     g.access.requireAdmin(g.createInvitation),
-		"GET /v1/statements":       g.serveStatements,
+		"GET /v1/statements":       g.work.limitDocument(g.serveStatements),
 		"POST /v1/statements":      requireOperator(g.publishStatement),
 		"POST /v1/snapshots/draft": requireOperator(g.prepareSnapshot),
-		"GET /v1/prune-log":        g.listPruneLog,
-		"GET /v1/prune-log/{name}": g.documentBudget.limitStream(g.servePruneLogFile),
+		"GET /v1/prune-log":        g.work.limitDocument(g.listPruneLog),
+		"GET /v1/prune-log/{name}": g.documentBudget.limitStream(g.work.limitStream(g.servePruneLogFile)),
 		"GET /ipfs/{path...}":      g.serveTree,
 		"GET /ipfs":                g.serveTree, // The ServeMux would redirect to an absolute path.
-		"GET /v1/dashboard":        g.dashboard.serve,
+		"GET /v1/dashboard":        g.work.limitDocument(g.dashboard.serve),
 		"GET /{$}":                 newAssetHandler("dashboard.html", "text/html; charset=utf-8"),
 		"GET /dashboard.js":        newAssetHandler("dashboard.js", "text/javascript; charset=utf-8"),
 		"GET /dashboard.css":       newAssetHandler("dashboard.css", "text/css; charset=utf-8"),
 		"GET /openapi.yaml":        newAssetHandler("openapi.yaml", "application/yaml"),
-		"GET /metrics":             g.metrics.serve,
+		"GET /metrics":             g.work.limitDocument(g.metrics.serve),
 		"GET /healthz":             g.serveLiveness,
 		"GET /readyz":              g.serveReadiness,
 
@@ -182,7 +193,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"POST /v1/members/probe":                      requireOperator(g.probeMembers),
 		"PUT /v1/members/snapshot":                    requireOperator(g.applySnapshot),
 		"GET /v1/network":                             g.serveNetworkStatus,
-		"GET /v1/members/{position}/prune-log":        g.listMemberLog,
+		"GET /v1/members/{position}/prune-log":        g.work.limitDocument(g.listMemberLog),
 		"GET /v1/members/{position}/prune-log/{name}": g.documentBudget.limitStream(g.serveMemberLogFile),
 	}
 }
@@ -204,6 +215,12 @@ func (g *Gateway) Close() error { return g.server.Close() }
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	connection, isTCP := r.Context().Value(connectionContextKey{}).(*coalescingConn)
+	if isTCP {
+		if err := g.connections.checkRequest(w, r); err != nil {
+			g.writeError(w, r, err)
+			return
+		}
+	}
 	if !isTCP || r.ProtoAtLeast(1, 1) {
 		g.routeRequest(w, r)
 		return

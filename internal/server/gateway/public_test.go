@@ -85,8 +85,10 @@ func TestNamedToken(t *testing.T) {
 	f.expectPost(t, "/v1/check", encodeKeys(record.Key{}), 401)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/records", nil), 401)
 	must(0, os.WriteFile(filepath.Join(string(f.directory), "tokens.json"), []byte("damaged"), 0o600))
-	expectStatus(t, f.Gateway, newRequest("POST", "/v1/records", nil), 500)
+	f.expectPost(t, "/v1/records", nil, 500)
+	expectStatus(t, f.Gateway, newRequest("POST", "/v1/records", nil), 401)
 	must(0, os.RemoveAll(string(f.directory)))
+	f.expectPost(t, "/v1/records", nil, 401)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/records", nil), 401)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/records", nil, "Authorization", "Bearer admin"), 201)
 }

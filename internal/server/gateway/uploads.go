@@ -39,34 +39,53 @@ func (g *Gateway) saveRecord(r *http.Request, item record.Record) (api.WriteResu
 // admitUpload applies the denylist, the token's quota and the access log to one record of the authorized request r.
 // Every route calls it before the node gets a record, and then reportResult once, with the error of the write.
 func (g *Gateway) admitUpload(r *http.Request, key record.Key, size int) (reportResult func(error), err error) {
-	token := getCaller(r).token
-	if err := g.node.checkKey(key); err != nil {
-		g.logUploadFailure(r, eventRefused, key, size, err)
-		return nil, err
+	token, denyErr := getCaller(r).token, g.node.checkKey(key)
+	if token == nil && !g.accessLog.isLogged(nil) {
+		return func(error) {}, denyErr
+	}
+	entry := accessEntry{Event: eventUpload, Address: getClientAddress(r).String(), Key: key, Size: size}
+	if denyErr != nil {
+		_ = g.uploadCalls.runCall(func() error { return g.logUploadFailure(token, entry, eventRefused, denyErr) }, nil) // It is refused anyway.
+		return nil, denyErr
 	}
 	refund := func() {}
-	if token != nil {
-		if refund, err = g.access.tokens.ChargeUpload(*token, size, time.Now()); err != nil {
-			return nil, classifyChargeError(err)
-		}
-	}
-	// The line precedes the write, so that no crash leaves a stored record without one.
-	if err := g.accessLog.appendEntry(r, accessEntry{Event: eventUpload, Key: key, Size: size}); err != nil {
+	cancelUpload := func(cause error) error {
 		refund()
+		return g.logUploadFailure(token, entry, eventFailed, cause)
+	}
+	err = g.uploadCalls.runCall(func() (err error) {
+		if token != nil {
+			if refund, err = g.access.tokens.ChargeUpload(*token, size, time.Now()); err != nil {
+				return classifyChargeError(err)
+			}
+		}
+		// The line precedes the write, so that no crash leaves a stored record without one.
+		if err = g.accessLog.appendEntry(token, entry); err != nil {
+			refund()
+		}
+		return err
+	}, func() { _ = cancelUpload(errDiskOverdue) })
+	if err == nil || classifyError(err) != schema.CodeQuotaExceeded {
+		g.uploadFiles.setOutcome(err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return func(writeErr error) {
 		if writeErr != nil {
-			refund()
-			g.logUploadFailure(r, eventFailed, key, size, writeErr)
+			_ = g.uploadCalls.runRequiredCall(func() error { return cancelUpload(writeErr) }, nil) // The client gets writeErr.
 		}
 	}, nil
 }
 
-func (g *Gateway) logUploadFailure(r *http.Request, event accessEvent, key record.Key, size int, cause error) {
-	if err := g.accessLog.appendEntry(r, accessEntry{Event: event, Key: key, Size: size, Code: classifyError(cause)}); err != nil {
-		g.logger.Error("cannot log a failed upload", "key", key, "error", err)
+// logUploadFailure appends entry with event and the code of cause. It reports its own failure in the node's log.
+func (g *Gateway) logUploadFailure(token *tokens.Token, entry accessEntry, event accessEvent, cause error) error {
+	entry.Event, entry.Code = event, classifyError(cause)
+	err := g.accessLog.appendEntry(token, entry)
+	if err != nil {
+		g.logger.Error("cannot log a failed upload", "key", entry.Key, "error", err)
 	}
+	return err
 }
 
 func classifyChargeError(err error) error {

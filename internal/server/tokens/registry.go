@@ -14,15 +14,19 @@ import (
 // absenceLifetime is how long requests without a token rely on the finding that no list exists.
 const absenceLifetime = 20 * time.Millisecond
 
+// lookupTimeout is how long they wait for the next finding. Afterwards the disk counts as hung, and so as without a new list.
+const lookupTimeout = time.Second
+
 // Registry is a node's view of a Directory. It is safe for concurrent use, and a nil Registry has no tokens.
 type Registry struct {
 	directory Directory
 	listPath  string
+	statFile  func(path string) (fs.FileInfo, error)
 
 	listMutex sync.Mutex // protects the fields up to activeTokens
-	// absentUntil is when the next request looks for a list that has never existed. isLooking is true while one does.
+	// absentUntil is when the next request looks for a list that has never existed. lookup is not nil while one does.
 	absentUntil time.Time
-	isLooking   bool
+	lookup      *listLookup
 	// loadedFile is nil until the list has existed.
 	loadedFile   fs.FileInfo
 	activeTokens map[record.Key]Token
@@ -33,34 +37,59 @@ type Registry struct {
 
 // NewRegistry performs no I/O.
 func NewRegistry(directory Directory) *Registry {
-	return &Registry{directory: directory, listPath: directory.getPath(listFileName), usages: map[record.Key]Usage{}}
+	return &Registry{directory: directory, listPath: directory.getPath(listFileName), statFile: os.Stat, usages: map[record.Key]Usage{}}
 }
 
-// isKnownAbsent returns false if the caller must look for the list. Only one does at a time, so a hung disk blocks only one.
-func (r *Registry) isKnownAbsent() bool {
+// listLookup is a stat in progress, for which other requests wait.
+type listLookup struct {
+	isDone   chan struct{}
+	deadline time.Time
+}
+
+// checkRequirement returns whether a token is required, or else a lookup with which the caller must find that out and which it must end.
+// There is one at a time, so a hung disk blocks only one caller.
+func (r *Registry) checkRequirement() (isRequired bool, lookup *listLookup) {
+	requestedAt := time.Now()
 	r.listMutex.Lock()
 	defer r.listMutex.Unlock()
-	if r.absentUntil.IsZero() {
-		return false
+	for r.loadedFile == nil && !requestedAt.Before(r.absentUntil) {
+		current := r.lookup
+		if current == nil {
+			r.lookup = &listLookup{make(chan struct{}), time.Now().Add(lookupTimeout)}
+			return false, r.lookup
+		} else if !time.Now().Before(current.deadline) {
+			return r.absentUntil.IsZero(), nil
+		}
+		r.listMutex.Unlock()
+		select {
+		case <-current.isDone:
+		case <-time.After(time.Until(current.deadline)):
+		}
+		r.listMutex.Lock()
 	}
-	if r.isLooking || time.Now().Before(r.absentUntil) {
-		return true
-	}
-	r.isLooking = true
-	return false
+	return r.loadedFile != nil, nil
 }
 
 // FindToken returns the active token with secret, or nil. isRequired reports that a token has ever been created.
-// A command's change applies to the next call. That costs a stat, which a gateway without tokens seldom needs.
+// A command's change applies to the next call. That costs a stat, which a call without a secret seldom needs.
 func (r *Registry) FindToken(secret string) (token *Token, isRequired bool, err error) {
-	if r == nil || secret == "" && r.isKnownAbsent() {
+	if r == nil {
 		return nil, false, nil
 	}
+	var lookup *listLookup
+	if secret == "" {
+		if isRequired, lookup = r.checkRequirement(); lookup == nil {
+			return nil, isRequired, nil
+		}
+	}
 	startedAt := time.Now()
-	info, err := os.Stat(r.listPath)
+	info, err := r.statFile(r.listPath)
 	r.listMutex.Lock()
 	defer r.listMutex.Unlock()
-	r.absentUntil, r.isLooking = time.Time{}, false
+	if r.absentUntil = (time.Time{}); lookup != nil {
+		close(lookup.isDone)
+		r.lookup = nil
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if r.loadedFile == nil {
 			r.absentUntil = startedAt.Add(absenceLifetime)
@@ -101,6 +130,7 @@ func (r *Registry) ChargeUpload(token Token, size int, now time.Time) (refund fu
 	}
 	usage = usage.advance(token, now)
 	if token.QuotaBytes > 0 && chargedBytes > token.QuotaBytes-usage.UsedBytes {
+		r.usages[token.SecretHash] = usage // It keeps a period that advance has moved back.
 		return nil, &QuotaError{Token: token, Usage: usage, ChargedBytes: chargedBytes}
 	}
 	usage.UsedBytes += chargedBytes

@@ -38,8 +38,12 @@ func (e *QuotaError) Error() string {
 }
 
 // advance returns u, or an empty usage if a later period of token contains now.
+// The usage of a future period, which a clock that was ahead has left, moves to the current one.
 func (u Usage) advance(token Token, now time.Time) Usage {
 	period, elapsed := time.Duration(token.Period), now.Sub(u.PeriodStart)
+	if period > 0 && elapsed <= -period {
+		u.PeriodStart = u.PeriodStart.Add((elapsed + 1).Truncate(period) - period)
+	}
 	if period == 0 || elapsed < period {
 		return u
 	}
