@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -43,6 +44,9 @@ func (g *Gateway) checkCopies(w http.ResponseWriter, r *http.Request) error {
 	return g.consumeKeys(w, r, api.MaxCheckCount, func(keys []record.Key) error {
 		if isAnonymous && len(keys) > schema.MaxAnonymousCheckCount {
 			return newError(schema.CodeUnauthorized, "a check of %d keys needs a token; the limit without one is %d", len(keys), schema.MaxAnonymousCheckCount)
+		}
+		if isAnonymous { // Otherwise the retries of refused requests would take all that the buckets gain.
+			limiter.refundClient(identifyByAddress(getClientAddress(r)), 1, time.Now())
 		}
 		if !budget.TryAcquire(1) {
 			return newError(schema.CodeBusy, "%d checks are in progress, which is the limit", maxCount)

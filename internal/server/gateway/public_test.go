@@ -186,8 +186,12 @@ func TestCheckWithoutTokenIsLimited(t *testing.T) {
 	// A rate of zero makes the result independent of the time that the test takes.
 	client, _ := f.limiters.anonymousChecks.clients.Get(identifyByAddress(netip.MustParseAddr("127.0.0.1")))
 	client.SetLimit(0)
-	client.SetBurst(schema.MaxAnonymousCheckCount)
-	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body), 429)
+	client.SetBurst(schema.MaxAnonymousCheckCount - 1)
+	for range 1000 { // A refusal takes nothing from the client's bucket or from that of all clients.
+		expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body), 429)
+	}
+	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", encodeKeys(make([]record.Key, schema.MaxAnonymousCheckCount-1)...)), 200)
+	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", encodeKeys(record.Key{})), 429)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body, "X-Forwarded-For", "192.0.2.1"), 200)
 	expectStatus(t, f.Gateway, newRequest("POST", "/v1/check", body, "Authorization", f.authorization), 200)
 }

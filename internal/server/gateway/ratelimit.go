@@ -83,7 +83,7 @@ func (l *rateLimiter) chargeClient(client clientID, count int, now time.Time) er
 	var delaySeconds float64
 	for _, bucket := range buckets {
 		if shortfall := float64(count) - bucket.TokensAt(now); shortfall > 0 {
-			// A check without a token costs one further key.
+			// A check without a token is first refused for one key, and may need more.
 			delaySeconds = max(delaySeconds, (shortfall+1)/max(float64(bucket.Limit()), 1))
 		}
 	}
@@ -94,6 +94,18 @@ func (l *rateLimiter) chargeClient(client clientID, count int, now time.Time) er
 		bucket.AllowN(now, count)
 	}
 	return nil
+}
+
+// refundClient reverses a successful chargeClient.
+func (l *rateLimiter) refundClient(client clientID, count int, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	own, _ := l.clients.Peek(client)
+	for _, bucket := range []*rate.Limiter{own, l.total} {
+		if bucket != nil {
+			bucket.AllowN(now, -count)
+		}
+	}
 }
 
 func (l *rateLimiter) describeLimit() string {
