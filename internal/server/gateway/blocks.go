@@ -142,7 +142,8 @@ func (w *treeResponse) resolveEntry() error {
 	if w.entry != nil {
 		return nil
 	}
-	entry, err := w.newBlockSource(readAheadCount).Resolve(w.request.Context(), w.root, w.names...)
+	// A file also holds its current block, and a copy of the content of one in dag-pb.
+	entry, err := w.newBlockSource(readAheadCount + 2).Resolve(w.request.Context(), w.root, w.names...)
 	if err == nil {
 		w.entry = &entry
 	}

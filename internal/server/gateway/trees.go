@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// readAheadCount is the number of blocks that boxo reads ahead in a file.
+	// readAheadCount is the number of blocks that a file or a CAR file reads ahead.
 	readAheadCount = 10
 	// treeRequestBytes is the least that a directory or a large file takes from the read budget, besides its decoded links. A file holds up to 15 chunks.
 	treeRequestBytes = 15 * tree.ChunkBytes
