@@ -19,7 +19,7 @@ func TestWithheldRecordsStopNeitherPutNorRestore(t *testing.T) {
 	checksums := writeNumberedFiles(withheldCount + allowedCount)
 	writeFile("manifest", checksums)
 	writeFile("denylist", strings.Join(regexp.MustCompile(`[0-9a-f]{64}`).FindAllString(checksums, withheldCount), "\n")+"\n")
-	server := httptest.NewServer(gateway.New(gateway.Config{Node: f.node, Denylist: must(denylist.OpenFile("denylist"))}))
+	server := httptest.NewServer(gateway.New(gateway.Config{Node: f.node, TrustsLocalUsers: true, Denylist: must(denylist.OpenFile("denylist"))}))
 	defer server.Close()
 	f.gateway = must(client.New(server.URL))
 

@@ -143,7 +143,7 @@ func (w *treeResponse) resolveEntry() error {
 		return nil
 	}
 	// A file also holds its current block, and a copy of the content of one in dag-pb.
-	entry, err := w.newBlockSource(readAheadCount + 2).Resolve(w.request.Context(), w.root, w.names...)
+	entry, err := w.newBlockSource(readAheadCount+2).Resolve(w.request.Context(), w.root, w.names...)
 	if err == nil {
 		w.entry = &entry
 	}
