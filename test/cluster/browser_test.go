@@ -11,10 +11,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	cdpbrowser "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 )
 
@@ -27,6 +29,8 @@ type browser struct {
 	t                 *testing.T
 	ctx               context.Context
 	downloadDirectory string
+	// dialogCount counts the page's prompts, which the browser accepts.
+	dialogCount atomic.Int64
 }
 
 // startBrowser returns nil if Chromium is not installed. The browser can reach only loopback addresses.
@@ -46,6 +50,16 @@ func startBrowser(t *testing.T) *browser {
 	b.runSteps(chromedp.EmulateViewport(phoneWidth, 700, chromedp.EmulateMobile))
 	_, err = chromedp.CallBrowser(ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloadDirectory})
 	requireNoError(t, err)
+	dialogs := chromedp.Events(ctx, page.JavascriptDialogOpening)
+	go func() {
+		for _, err := range dialogs {
+			if err != nil {
+				return
+			}
+			b.dialogCount.Add(1)
+			_, _ = chromedp.Call(ctx, page.HandleJavaScriptDialog, page.HandleJavaScriptDialogParams{Accept: true}) // It fails once the tab is closed.
+		}
+	}()
 	return b
 }
 

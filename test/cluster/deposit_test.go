@@ -158,7 +158,9 @@ func TestCitizenDepositsAndLooksUpInBrowser(t *testing.T) {
 
 	// The verdict of one record must not stand for a receipt of several.
 	listReceiptPath := filepath.Join(t.TempDir(), "list.receipt")
-	requireNoError(t, os.WriteFile(listReceiptPath, fmt.Appendf(nil, `{"fenwick_receipt":1,"records":[{"key":"%064d"},{"key":"%064d"}]}`, 1, 2), 0o600))
+	firstPath, _ := writeRandomFile(t, "first", 10)
+	secondPath, _ := writeRandomFile(t, "second", 20)
+	runCommand(t, "put", "--gateway", nodes[1].Gateway, "--receipt", listReceiptPath, firstPath, secondPath)
 	b.runSteps(chromedp.SetUploadFiles("#receipt-file", []string{listReceiptPath}))
 	b.waitForValue("document.body.innerText", "several separate files")
 

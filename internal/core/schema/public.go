@@ -14,3 +14,9 @@ type WriteResponse struct {
 	// Receipt is nil unless the request has "?receipt=true".
 	Receipt *receipt.Document `json:"receipt,omitempty"`
 }
+
+// QuotaResponse describes the quota of the request's token.
+type QuotaResponse struct {
+	// RemainingBytes is nil if the token has no quota.
+	RemainingBytes *int64 `json:"remaining_bytes"`
+}

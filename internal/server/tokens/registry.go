@@ -122,13 +122,10 @@ func (r *Registry) ChargeUpload(token Token, size int, now time.Time) (refund fu
 	chargedBytes := int64(max(size, MinChargeBytes))
 	r.usageMutex.Lock()
 	defer r.usageMutex.Unlock()
-	usage, isLoaded := r.usages[token.SecretHash]
-	if !isLoaded {
-		if usage, err = r.directory.ReadUsage(token, now); err != nil {
-			return nil, err
-		}
+	usage, err := r.loadUsage(token, now)
+	if err != nil {
+		return nil, err
 	}
-	usage = usage.advance(token, now)
 	if token.QuotaBytes > 0 && chargedBytes > token.QuotaBytes-usage.UsedBytes {
 		r.usages[token.SecretHash] = usage // It keeps a period that advance has moved back.
 		return nil, &QuotaError{Token: token, Usage: usage, ChargedBytes: chargedBytes}

@@ -1,9 +1,11 @@
 // The deposit page's calls of the gateway. Every URL is relative, to keep a proxy's path prefix.
 
-import { chunkBytes, decodeNode, formatCID, protobufCodec, rawCodec, saveTree } from "./deposit-tree.js";
+import { chunkBytes, decodeNode, findReference, formatCID, formatReference, InvalidBlockError, protobufCodec, rawCodec, saveTree } from "./deposit-tree.js";
 
 const uploadConcurrency = 4;
 const maxReceiptKeyCount = 256, maxCheckKeyCount = 32;
+// A record counts towards a quota with at least minChargeBytes.
+const minChargeBytes = 256;
 const attemptTimeoutMilliseconds = 90_000;
 const retryableStatuses = [0, 408, 429, 502, 503, 504];
 
@@ -12,6 +14,14 @@ export class GatewayError extends Error {
   constructor(status, { code, error } = {}, retrySeconds = 0) {
     super(error ?? `HTTP status ${status}`);
     Object.assign(this, { status, code, retrySeconds });
+  }
+}
+
+// QuotaError refuses a file before any more of it is sent.
+export class QuotaError extends Error {
+  constructor(neededBytes, remainingBytes) {
+    super(`the upload needs ${neededBytes} bytes, and the quota has ${remainingBytes} left`);
+    Object.assign(this, { neededBytes, remainingBytes });
   }
 }
 
@@ -26,7 +36,7 @@ export class Session {
 
   cancel() { this.#controller.abort(); }
 
-  // sendRequest returns the bytes of a successful response.
+  // sendRequest returns the content and the headers of a successful response.
   async sendRequest(method, path, body) {
     const deadline = performance.now() + this.retrySeconds * 1000;
     for (let backoffSeconds = 0.25; ; backoffSeconds = Math.min(2 * backoffSeconds, 5)) {
@@ -58,14 +68,14 @@ export class Session {
       clearTimeout(timer);
       this.signal.removeEventListener("abort", abort);
     }
-    if (response.ok) return content;
-    const isJSON = method !== "HEAD" && response.headers.get("Content-Type") === "application/json";
+    if (response.ok) return { content, headers: response.headers };
+    const isJSON = response.headers.get("Content-Type") === "application/json";
     throw new GatewayError(response.status, isJSON ? parseJSON(content) : {}, Number(response.headers.get("Retry-After")) || 0);
   }
 
-  async postKeys(path, keys) { return parseJSON(await this.sendRequest("POST", path, JSON.stringify({ keys }))); }
+  async postKeys(path, keys) { return parseJSON((await this.sendRequest("POST", path, JSON.stringify({ keys }))).content); }
 
-  async saveBlock(content) { return parseJSON(await this.sendRequest("POST", "v1/records", content)).key; }
+  async saveBlock(content) { return parseJSON((await this.sendRequest("POST", "v1/records", content)).content).key; }
 }
 
 const parseJSON = content => JSON.parse(new TextDecoder().decode(content));
@@ -83,8 +93,25 @@ export class Deposit {
   #unsignedBlocks;
   #receiptLines = [];
   #signers = new Set();
+  isNotarized = true;
 
   constructor(file) { this.file = file; }
+
+  get hasStarted() { return this.#chunks.length > 0; }
+
+  // #checkQuota throws a QuotaError unless the chunks that are not saved yet, and the blocks that link all chunkCount, fit.
+  async #checkQuota(session, chunkCount) {
+    const { remaining_bytes: remainingBytes } = parseJSON((await session.sendRequest("GET", "v1/quota")).content);
+    if (remainingBytes === null) return;
+    let neededBytes = 0;
+    const addCharge = byteCount => { neededBytes += Math.max(minChargeBytes, byteCount); return "0".repeat(64); };
+    const chunks = Array.from({ length: chunkCount }, (_, index) => {
+      const byteCount = Math.min(chunkBytes, this.file.size - index * chunkBytes);
+      return this.#chunks[index] ?? { codec: rawCodec, key: addCharge(byteCount), totalBytes: byteCount, fileBytes: byteCount };
+    });
+    await saveTree(this.file.name, chunks, content => addCharge(content.length));
+    if (neededBytes > remainingBytes) throw new QuotaError(neededBytes, remainingBytes);
+  }
 
   // saveFile sets cid. It holds uploadConcurrency chunks in memory.
   async saveFile(session, reportProgress) {
@@ -103,6 +130,7 @@ export class Deposit {
       }
     };
     reportProgress(this.#savedBytes, this.file.size);
+    await this.#checkQuota(session, chunkCount);
     await Promise.all(Array.from({ length: uploadConcurrency }, runWorker));
     const nodes = await saveTree(this.file.name, this.#chunks, content => session.saveBlock(content));
     this.cid = formatCID(nodes[0]);
@@ -111,8 +139,8 @@ export class Deposit {
     this.blockCount = this.#unsignedBlocks.size;
   }
 
-  // collectReceipt returns the receipt file, in the format of docs/receipts.md.
-  async collectReceipt(session, reportProgress) {
+  // collectReceipt returns the receipt file, in the format of docs/receipts.md. Each record is notarized, unless allowsUnnotarized is set.
+  async collectReceipt(session, reportProgress, allowsUnnotarized) {
     while (this.#unsignedBlocks.size > 0) {
       reportProgress(this.blockCount - this.#unsignedBlocks.size, this.blockCount);
       const keys = [];
@@ -120,9 +148,13 @@ export class Deposit {
         if (keys.push(key) === maxReceiptKeyCount) break;
       }
       const { records, certificates, ...header } = await session.postKeys("v1/receipts", keys);
-      const signed = records.filter(item => !item.error);
-      if (signed.length === 0) throw new GatewayError(503, { code: "unavailable", error: records[0].error });
+      const signed = records.filter(item => !item.error && (item.countersignatures || allowsUnnotarized));
+      if (signed.length === 0) {
+        const error = records.find(item => item.error)?.error;
+        throw new GatewayError(503, { code: !error ? "not_notarized" : error.includes("denylist") ? "withheld" : "unavailable", error });
+      }
       for (const item of signed) {
+        this.isNotarized &&= Boolean(item.countersignatures);
         const content = this.#unsignedBlocks.get(item.key).content;
         if (content) item.block = btoa(String.fromCharCode(...content));
         this.#unsignedBlocks.delete(item.key);
@@ -137,63 +169,92 @@ export class Deposit {
   }
 }
 
-const readNode = async (session, block) => decodeNode(await session.sendRequest("GET", `v1/records/${block.key}`));
+const readNode = async (session, block) => decodeNode((await session.sendRequest("GET", `v1/records/${block.key}`)).content);
 
-// describeDeposit returns the url of the content under root, and its name and size if it has them.
-export async function describeDeposit(session, root) {
-  const url = `ipfs/${formatCID(root)}`;
-  if (root.codec === rawCodec) return { url };
-  const node = await readNode(session, root);
-  if (!node.isDirectory) return { url, byteCount: node.fileBytes };
+// resolvePath returns the block at the path of reference. The gateway applies its denylist, which may have only that path.
+async function resolvePath(session, reference) {
+  const { headers } = await session.sendRequest("GET", `ipfs/${formatReference(reference)}?format=raw`);
+  const found = findReference(headers.get("Content-Disposition") ?? "");
+  if (!found) throw new InvalidBlockError("the path ends at an unsupported CID");
+  return found.root;
+}
+
+// describeDeposit returns the block and the url of the content that reference names, and its name and size if it has them.
+export async function describeDeposit(session, reference) {
+  const url = `ipfs/${formatReference(reference)}`, name = reference.names.at(-1);
+  const block = name === undefined ? reference.root : await resolvePath(session, reference);
+  if (block.codec === rawCodec) return { block, url, name };
+  const node = await readNode(session, block);
+  if (!node.isDirectory) return { block, url, name, byteCount: node.fileBytes };
   if (node.links.length === 1 && !node.isSharded) {
     const [link] = node.links, child = link.codec === rawCodec ? { fileBytes: link.totalBytes } : await readNode(session, link);
     if (!child.isDirectory) {
-      const fileURL = `${url}/${encodeURIComponent(link.name)}`;
-      await session.sendRequest("HEAD", `${fileURL}?format=raw`); // The denylist may have only the path.
-      return { url: fileURL, name: link.name, byteCount: child.fileBytes };
+      const file = { root: reference.root, names: [...reference.names, link.name] };
+      await resolvePath(session, file);
+      return { block, url: `ipfs/${formatReference(file)}`, name: link.name, byteCount: child.fileBytes };
     }
   }
-  return { url: `${url}/`, isDirectory: true };
+  return { block, url: `${url}/`, name, isDirectory: true };
 }
 
 // TreeCheck has the holders of a tree's blocks prove them, in random order, and keeps the worst result.
 export class TreeCheck {
   checkedCount = 0;
-  // proverCount is the least of any block. Each of the other counts is of the blocks with that result.
+  // proverCount is the least of any block that was challenged. Each of the other counts is of the blocks with that result.
   proverCount = Infinity;
   unsavedCount = 0;
-  missingCount = 0;
-  withheldCount = 0;
   unknownCount = 0;
+  // These have the paths of the entries with a missing or a withheld block. The root's is "".
+  missingPaths = new Set();
+  withheldPaths = new Set();
   #pending;
-  #queuedKeys;
+  #queued;
 
   constructor(root) {
-    this.#pending = [root];
-    this.#queuedKeys = new Set([root.key]);
+    this.#pending = [{ ...root, path: "" }];
+    this.#queued = new Set([root.codec + root.key]);
   }
 
   get isComplete() { return this.#pending.length === 0; }
 
+  // #addChildren returns false if block cannot be read, because it is withheld or missing.
+  async #addChildren(session, block) {
+    let node;
+    try {
+      node = await readNode(session, block);
+    } catch (error) {
+      const paths = { withheld: this.withheldPaths, not_found: this.missingPaths }[error.code];
+      if (!paths) throw error;
+      paths.add(block.path);
+      return false;
+    }
+    for (const link of node.links) {
+      const name = !node.isDirectory ? "" : link.name.slice(node.isSharded ? 2 : 0); // A shard's link starts with its index.
+      if (!this.#queued.has(link.codec + link.key)) this.#pending.push({ ...link, path: [block.path, name].filter(Boolean).join("/") });
+      this.#queued.add(link.codec + link.key);
+    }
+    return true;
+  }
+
   async checkNextBatch(session) {
-    const keys = [];
-    while (keys.length < maxCheckKeyCount && this.#pending.length > 0) {
+    const blocks = [];
+    while (blocks.length < maxCheckKeyCount && this.#pending.length > 0) {
       const index = Math.floor(Math.random() * this.#pending.length), block = this.#pending[index];
       this.#pending[index] = this.#pending.at(-1);
       this.#pending.pop();
-      keys.push(block.key);
-      for (const link of block.codec === protobufCodec ? (await readNode(session, block)).links : []) {
-        if (!this.#queuedKeys.has(link.key)) this.#pending.push(link);
-        this.#queuedKeys.add(link.key);
-      }
+      if (block.codec !== protobufCodec || await this.#addChildren(session, block)) blocks.push(block);
     }
-    for (const result of (await session.postKeys("v1/check", keys)).results) {
+    if (blocks.length === 0) return;
+    const { results } = await session.postKeys("v1/check", blocks.map(block => block.key));
+    for (const [index, result] of results.entries()) {
       this.checkedCount++;
-      if (result.withheld) this.withheldCount++;
-      else if (result.not_found) this.missingCount++;
+      if (result.withheld) this.withheldPaths.add(blocks[index].path);
+      else if (result.not_found) this.missingPaths.add(blocks[index].path);
       else if (result.error || !result.saved && result.unfinished_count) this.unknownCount++;
-      else if (!result.saved) this.unsavedCount++;
-      this.proverCount = Math.min(this.proverCount, result.provers.length);
+      else {
+        if (!result.saved) this.unsavedCount++;
+        this.proverCount = Math.min(this.proverCount, result.provers.length);
+      }
     }
   }
 }

@@ -9,8 +9,8 @@ const sha256Prefix = [0x12, 32];
 const base32Digits = "abcdefghijklmnopqrstuvwxyz234567";
 const base58Digits = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
 
-const parseHex = text => text.match(/../g).map(pair => parseInt(pair, 16));
-const formatHex = bytes => Array.from(bytes, value => value.toString(16).padStart(2, "0")).join("");
+export const parseHex = text => text.match(/../g).map(pair => parseInt(pair, 16));
+export const formatHex = bytes => Array.from(bytes, value => value.toString(16).padStart(2, "0")).join("");
 const encodeCID = block => [1, block.codec, ...sha256Prefix, ...parseHex(block.key)];
 
 // decodeCID returns null unless bytes is a CID of version 0 or 1 with a SHA-256 digest.
@@ -24,9 +24,28 @@ export function formatCID(block) {
   return "b" + bits.match(/.{1,5}/g).map(group => base32Digits[parseInt(group.padEnd(5, "0"), 2)]).join("");
 }
 
-// findReference returns the block of the first CID or key in text, which may be a link, or null.
+// findReference returns {root, names} for the first CID or key in text, which may be a link, and the path that follows it, or null.
 export function findReference(text) {
-  const [, cidV1, cidV0, key] = text.match(/\b(?:(b[a-z2-7]{58})|(Qm[a-z1-9]{44})|([0-9a-f]{64}))\b/i) ?? [];
+  const match = text.trim().match(/\b(?:(b[a-z2-7]{58})|(Qm[a-z1-9]{44})|([0-9a-f]{64}))\b(\/.*)?/i);
+  const root = match && decodeReference(match);
+  if (!root) return null;
+  const path = match[4] ?? "", isURL = text.includes("://");
+  const names = (isURL ? path.replace(/[?#].*/, "") : path).split("/").filter(Boolean).map(decodeName);
+  return names.some(name => name === "." || name === "..") ? null : { root, names }; // A browser would resolve those itself.
+}
+
+function decodeName(name) {
+  try {
+    return decodeURIComponent(name);
+  } catch { // It was typed with a literal "%".
+    return name;
+  }
+}
+
+// formatReference is the inverse of findReference, and a valid part of a URL.
+export const formatReference = ({ root, names }) => [formatCID(root), ...names.map(encodeURIComponent)].join("/");
+
+function decodeReference([, cidV1, cidV0, key]) {
   if (cidV1) {
     const bits = Array.from(cidV1.toLowerCase().slice(1), digit => base32Digits.indexOf(digit).toString(2).padStart(5, "0"));
     return decodeCID(bits.join("").match(/.{8}/g).map(group => parseInt(group, 2)));

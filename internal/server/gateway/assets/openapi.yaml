@@ -165,6 +165,16 @@ paths:
           description: One record per key, in order. Saved as a file, it is the input of "fenwick receipt verify".
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: *error
+  /v1/quota:
+    get:
+      operationId: getQuota
+      summary: Get what is left of the quota of the request's token
+      security: *writeSecurity
+      responses:
+        "200":
+          description: A record counts with at least 256 bytes. The value is null without a quota.
+          content: {application/json: {schema: {type: object, required: [remaining_bytes], properties: {remaining_bytes: {type: integer, nullable: true}}}}}
+        default: *error
   /v1/status:
     get:
       operationId: getStatus
