@@ -222,7 +222,7 @@ type challengedCopy struct {
 
 // challengeHolder asks for copies, which have one holder and ascending keys, in one request after another.
 func (c *copyCheck) challengeHolder(self placement.Position, copies []*challengedCopy) {
-	s, holder, timeout := c.service, copies[0].holder, checkRoundTimeout
+	s, holder, timeout, startedAt := c.service, copies[0].holder, checkRoundTimeout, c.service.Runtime.Now()
 	if !c.awaitsLateHolders && s.Client.GetHealth(holder).IsLate {
 		timeout = lateHolderTimeout
 	}
@@ -246,7 +246,8 @@ func (c *copyCheck) challengeHolder(self placement.Position, copies []*challenge
 			sched.Sleep(s.Runtime, time.Duration(failureCount)*retryDelay)
 		}
 	}
-	if len(copies) > 0 && !copies[0].isStalled && timeout == checkRoundTimeout && c.mayStartRound() {
+	// A holder that refuses at once is only busy, and costs no wait.
+	if len(copies) > 0 && !copies[0].isStalled && s.Runtime.Now().Sub(startedAt) >= copyReadTimeout && timeout == checkRoundTimeout && c.mayStartRound() {
 		s.Client.MarkLate(holder)
 	}
 }
