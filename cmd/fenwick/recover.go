@@ -64,6 +64,10 @@ func newNetworkRecoverCommand() *cobra.Command {
 		for _, position := range plan.Silent {
 			fmt.Fprintln(command.OutOrStdout(), position)
 		}
+		if len(plan.Unasked) > 0 {
+			command.PrintErrf("%d revoked members were not asked, and may be running and handing their records over. Missing keys near them get 503 until they have. "+
+				"Declare only those lost whose disks are gone: %v\n", len(plan.Unasked), plan.Unasked)
+		}
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,9 @@ func init() {
 		{"a stalled activity has a rate", detectByTest("server/health", "TestStalledActivityHasNoRate"), []edit{
 			{"server/health/meter.go", "!m.isStalled(current, secondsLeft)", "true"},
 		}},
+		{"an emptied member counts as a copy", detectByTest("testing/sim", "TestEmptiedMembersAreNoCopiesOfWhatStoppedMembersHave"), []edit{
+			{"server/node/operator.go", "Held.Subtract(incomplete.Subtract(", "Held.Subtract(incomplete[:0].Subtract("},
+		}},
 		{"a cut-off node counts none of its copies", detectByTest("testing/sim", "TestNodeThatRestartsCutOffCountsItsOwnCopies/intact disk"), []edit{
 			{"server/node/operator.go", "if !snapshot.HasLease {", "if false {"},
 		}},

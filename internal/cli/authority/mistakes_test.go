@@ -172,3 +172,12 @@ func TestUnreadableNetworkFileIsNotWritten(t *testing.T) {
 		t.Errorf("the network file is %+v with the error %v, expected the earlier one", info, err)
 	}
 }
+
+func TestRevokedMemberThatWasNotAskedIsNotSilent(t *testing.T) {
+	authority, members, reports := openForRecovery(t)
+	members[11].Revocation, members[12].Revocation = &api.RevocationStatus{}, &api.RevocationStatus{IsHandedOver: true}
+	plan, _, err := authority.Recover(members, reports[:11], RecoveryOptions{})
+	if err != nil || !slices.Equal(plan.Silent, []placement.Position{members[12].Position}) || !slices.Contains(plan.Body.Others, members[11].Position) {
+		t.Errorf("Recover returned %v, the silent members %v and the others %v, expected that only the member which has handed over is silent", err, plan.Silent, plan.Body.Others)
+	}
+}

@@ -47,6 +47,8 @@ type RecoveryPlan struct {
 	Body       identity.SnapshotBody
 	// Silent has those of Body.Others that have not answered.
 	Silent []placement.Position
+	// Unasked has those of Body.Others that the gateway knows as revoked and not handed over. It probes no revoked member, so they may be running.
+	Unasked []placement.Position
 }
 
 // PlanRecovery makes the running members the founders of a new generation, and lists every other certificate that is not declared lost.
@@ -61,8 +63,10 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 		isGone[revocation.Position()], isKeyRevoked[revocation.Certificate.PublicKey] = !revocation.IsPendingRevocation(), true
 	}
 	addresses, reports, leasedCount := map[placement.Position][]string{}, map[placement.Position]api.ProcessReport{}, 0
+	isHandingOver := map[placement.Position]bool{}
 	for _, member := range input.Members {
 		addresses[member.Position] = member.Addresses
+		isHandingOver[member.Position] = member.Revocation != nil && !member.Revocation.IsHandedOver
 	}
 	for _, report := range input.Reports {
 		reports[report.Position] = report
@@ -83,6 +87,8 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 		case isGone[position]:
 		case !isRunning && isKeyRunning[certificate.PublicKey] && !isKeyRevoked[certificate.PublicKey]:
 			// The key's node has answered at another position. A revocation of this unused certificate would exclude it.
+		case !isRunning && isHandingOver[position]:
+			plan.Body.Others, plan.Unasked = append(plan.Body.Others, position), append(plan.Unasked, position)
 		case !isRunning:
 			plan.Body.Others, plan.Silent = append(plan.Body.Others, position), append(plan.Silent, position)
 			if len(addresses[position]) > 0 {
@@ -103,9 +109,9 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 	case leasedCount >= quorum.Write && !input.IsForced:
 		return plan, fmt.Errorf("%w: %d members hold leases, and a member without a table copies theirs; pass --force to start a new generation anyway",
 			ErrLeasesHeld, leasedCount)
-	case len(plan.Silent) >= quorum.Write && !input.AssumesStopped:
+	case len(plan.Silent)+len(plan.Unasked) >= quorum.Write && !input.AssumesStopped:
 		return plan, fmt.Errorf("%w: %d admitted members have not answered; start them, or make sure that none of them is running and pass --assume-stopped",
-			ErrTooManySilent, len(plan.Silent))
+			ErrTooManySilent, len(plan.Silent)+len(plan.Unasked))
 	}
 	return plan, nil
 }

@@ -59,17 +59,26 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 	// A joining node copies keys before it takes them over.
 	compared := localState.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(localState.Ledger.ListKeys(voting.StateFetching).Intersect(localState.Self.Reach)...)
 	snapshot.Held = compared.Subtract(n.replication.ListShortKeys()).Subtract(n.replication.Replacer.ListUnreplacedCells())
+	// The sources of an incomplete cell may have lacked its records too.
+	incomplete := localState.Ledger.ListKeys(voting.StateIncomplete)
+	snapshot.Held = snapshot.Held.Subtract(incomplete.Subtract(selectKeysWithHistory(localState, incomplete)))
 	if !snapshot.HasLease {
-		for cell := range localState.Ring.SplitCells(localState.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys())) {
-			if localState.Ledger.BuildReport(cell.Range, false).HasHistory {
-				snapshot.PreviouslyHeld = record.AppendRange(snapshot.PreviouslyHeld, cell.Range)
-			}
-		}
+		snapshot.PreviouslyHeld = selectKeysWithHistory(localState, localState.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys()))
 	}
 	unverified := n.store.ListUnverifiedKeys()
 	snapshot.Held, snapshot.PreviouslyHeld = snapshot.Held.Subtract(unverified), snapshot.PreviouslyHeld.Subtract(unverified)
 	snapshot.Pending = localState.Retained.Subtract(localState.Responsibility).Add(localState.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
 	return snapshot
+}
+
+// selectKeysWithHistory returns the cells of keys in which the node's disk has been complete.
+func selectKeysWithHistory(localState *membership.LocalState, keys record.RangeSet) (selected record.RangeSet) {
+	for cell := range localState.Ring.SplitCells(keys) {
+		if localState.Ledger.BuildReport(cell.Range, false).HasHistory {
+			selected = record.AppendRange(selected, cell.Range)
+		}
+	}
+	return selected
 }
 
 // GetStatus implements api.Node.

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -25,4 +28,22 @@ func TestNodeThatRestartsCutOffCountsItsOwnCopies(t *testing.T) {
 			f.require(shares[expectedCount] > 0.99, "%v has live copy shares %v, expected %d copies of every key", isolated, shares, expectedCount)
 		})
 	}
+}
+
+func TestEmptiedMembersAreNoCopiesOfWhatStoppedMembersHave(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		emptied, holders := f.getGroup()[:5], f.getGroup()[5:]
+		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+			return slices.Contains(holders, sender) || slices.Contains(holders, receiver)
+		})
+		for _, m := range emptied {
+			f.wipeDisk(m)
+		}
+		f.restartAndSettle(emptied...)
+		var status api.NetworkStatus
+		f.callInProcess(f.getFarthest(), func() { status = f.getFarthest().run.node.SurveyNetwork() })
+		f.require(f.getKnownState(f.getFarthest(), holders[0]) == identity.StateActive, "the holders are already evicted")
+		f.require(status.LiveCopyShares[0] > 0, "the live copy shares are %v, expected keys without a copy", status.LiveCopyShares)
+	})
 }
