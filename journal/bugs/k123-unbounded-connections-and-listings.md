@@ -7,9 +7,9 @@
 - **Fix.** Connections take at most half of the descriptors, and a new one replaces the one that has waited longest. Unfinished headers share a limit of lines, and a complete one has at most 256 fields.
   Each route whose cost grows with the node's state computes one request at a time, and yields while it writes. Every block that a response reads is charged until its read ends.
 - **Options that failed, by reasoning.** `netutil.LimitListener` lets idle clients lock out new ones. A cached digest is useless while the log grows, and leaves the same hashing in a member's listing.
-- **Test.** `TestNewConnectionReplacesTheOldestWaitingOne`, `TestHeaderLinesAreBounded`, `TestCostlyRoutesRunOneRequestAtATime`.
+- **Test.** `TestNewConnectionReplacesTheOldestWaitingOne`, `TestUnreadResponsesDoNotKeepTheLimitOfRequests`, `TestHeaderLinesAreBounded`, `TestCostlyRoutesRunOneRequestAtATime`.
 - **Measured.** The three cases now give 2,109 descriptors and no surplus, 141 MiB, and a median below 0.01 s. The deep file that took 2,305 MiB takes 4 MiB with the new file reader.
   33 kinds of request, with files, indexes and CAR files of the worst shapes, each came from 1,000 clients for 8 s, with 7 nodes and the clients on 4 cores. The node's resident memory peaked at 343 MiB.
   Other reads got 200 or 429 with a median of at most 0.35 s. The slowest took 1.15 s beside blocks of 250,000 empty links, and otherwise 0.98 s.
 - **Cost.** A read of 1 kB takes 33 to 39 µs of the gateway's processor, against 33 to 36 µs, and a file of 16 MiB about 7 ms as before (two runs each).
-- **Limit.** 7,168 clients that leave their responses unread make others get 429 for up to 3 minutes. The node's peers and store are not affected.
+- **Limit.** 7,168 clients that leave their responses unread make others get 429, each for 15 s. The node's peers and store are not affected.

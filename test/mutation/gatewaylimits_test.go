@@ -11,6 +11,9 @@ func init() {
 		{"an overdue upload stays charged", detectInGateway("TestHungAccessLogRefusesUploadsAndChargesNothing"), []edit{
 			{"server/gateway/diskcalls.go", "err == nil && undo != nil", "false"},
 		}},
+		{"unread responses keep the limit of requests", detectInGateway("TestUnreadResponsesDoNotKeepTheLimitOfRequests"), []edit{
+			{connections, "l.closeStalledConnections(time.Now())", ""},
+		}},
 		{"a refused check takes a key", detectInGateway("TestCheckWithoutTokenIsLimited"), []edit{{"server/gateway/ratelimit.go", "AllowN(now, -count)", "AllowN(now, 0)"}}},
 		{"a request passes the lookup of the first token", detectByTest("server/tokens", "TestRequestDuringALookupSeesTheFirstToken"), []edit{
 			{"server/tokens/registry.go", "time.Now().Add(lookupTimeout)", "time.Now()"},

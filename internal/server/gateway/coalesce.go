@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sys/unix"
@@ -53,7 +54,9 @@ func (c *coalescingConn) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending == nil {
+		c.writeStartedAt.Store(new(time.Now()))
 		count, err := c.TCPConn.Write(data)
+		c.writeStartedAt.Store(nil)
 		c.isBroken = c.isBroken || err != nil
 		return count, err
 	}

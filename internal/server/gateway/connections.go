@@ -22,6 +22,8 @@ const (
 	freeHeaderLineCount, maxUnfinishedLineCount = 64, 1 << 19
 	// readBufferBytes is the size of the buffer through which net/http reads a header.
 	readBufferBytes = 4096
+	// defaultWriteStallTimeout is how long one write may block while requests are refused. It exceeds the lead of a download.
+	defaultWriteStallTimeout = (maxLeadChunkCount + 1) * defaultDownloadStallTimeout
 )
 
 // getConnectionLimit leaves half of the process's descriptors to peers and the store.
@@ -34,26 +36,30 @@ func getConnectionLimit() int {
 // connectionLimiter bounds the descriptors and the memory of clients' connections. At the limit, a new one replaces the one
 // that has waited longest for a request. Requests in progress leave room for that, so a new client always gets an answer.
 type connectionLimiter struct {
-	getLimit func() int
+	getLimit          func() int
+	writeStallTimeout time.Duration
 	// maxActiveCount follows getLimit at each new connection.
 	activeCount, maxActiveCount atomic.Int64
 	unfinishedLineCount         atomic.Int64
 	// waitSequence orders the starts of the connections' waits.
 	waitSequence atomic.Int64
 
-	mutex       sync.Mutex // protects connections
+	mutex       sync.Mutex // protects the fields below
+	nextSweepAt time.Time
 	connections map[*coalescingConn]struct{}
 }
 
 func newConnectionLimiter() *connectionLimiter {
-	return &connectionLimiter{getLimit: getConnectionLimit, connections: map[*coalescingConn]struct{}{}}
+	return &connectionLimiter{getLimit: getConnectionLimit, writeStallTimeout: defaultWriteStallTimeout, connections: map[*coalescingConn]struct{}{}}
 }
 
-// connectionState is what a connectionLimiter knows of one connection. Other goroutines than the connection's read only waitSequence.
+// connectionState is what a connectionLimiter knows of one connection. Other goroutines than the connection's use only the atomic fields.
 type connectionState struct {
 	limiter *connectionLimiter
 	// waitSequence is zero during a request.
 	waitSequence atomic.Int64
+	// writeStartedAt is nil between writes.
+	writeStartedAt atomic.Pointer[time.Time]
 	// headerLineCount is at least the lines received of the next header, and chargedLineCount its part of unfinishedLineCount.
 	headerLineCount, chargedLineCount, lastReadLineCount int
 }
@@ -106,6 +112,21 @@ func (l *connectionLimiter) addConnection(added *coalescingConn) {
 	oldest.Close()
 }
 
+// closeStalledConnections ends the responses that their clients do not read.
+func (l *connectionLimiter) closeStalledConnections(now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now.Before(l.nextSweepAt) {
+		return
+	}
+	l.nextSweepAt = now.Add(l.writeStallTimeout / 16)
+	for connection := range l.connections {
+		if startedAt := connection.writeStartedAt.Load(); startedAt != nil && now.Sub(*startedAt) > l.writeStallTimeout {
+			_ = connection.SetWriteDeadline(now) // Fails only on a closed connection.
+		}
+	}
+}
+
 // checkRequest returns an error if r, which has arrived on a connection, may not hold that any longer.
 func (l *connectionLimiter) checkRequest(w http.ResponseWriter, r *http.Request) (err error) {
 	fieldCount := 0
@@ -117,7 +138,11 @@ func (l *connectionLimiter) checkRequest(w http.ResponseWriter, r *http.Request)
 		clear(r.Header)
 	} else if l.activeCount.Load() > limit {
 		err = newError(schema.CodeBusy, "%d requests are in progress, which is the limit", limit)
+		l.closeStalledConnections(time.Now())
 	} else {
+		if r.Method == http.MethodGet || r.Method == http.MethodHead {
+			discardBody(w, r) // Otherwise net/http would wait headerTimeout for a body that no route reads.
+		}
 		return nil
 	}
 	w.Header().Set("Connection", "close")

@@ -95,3 +95,33 @@ func TestHeaderLinesAreBounded(t *testing.T) {
 		t.Errorf("an ordinary request has status %d, expected 200", status)
 	}
 }
+
+func TestUnreadResponsesDoNotKeepTheLimitOfRequests(t *testing.T) {
+	g := New(Config{Node: fakenode.New()})
+	g.connections.getLimit, g.connections.writeStallTimeout = func() int { return 8 }, time.Millisecond
+	address := startGateway(t, g)
+	if status := readStatus(openConnection(t, address, livenessHeader+"Content-Length: 10\r\n\r\n")); status != 200 {
+		t.Errorf("a GET without its declared body has status %d, expected 200", status)
+	}
+	waitUntil(t, "that connection is closed", func() bool { return countConnections(g) == 0 })
+	stalled := openConnection(t, address, "")
+	go func() {
+		_, _ = io.WriteString(stalled, strings.Repeat("GET /openapi.yaml HTTP/1.1\r\nHost: localhost\r\n\r\n", 2000))
+	}()
+	waitUntil(t, "its write blocks", func() bool {
+		g.connections.mutex.Lock()
+		defer g.connections.mutex.Unlock()
+		for connection := range g.connections.connections {
+			if startedAt := connection.writeStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > 100*time.Millisecond {
+				return true
+			}
+		}
+		return false
+	})
+	g.connections.activeCount.Add(6)
+	waitUntil(t, "a refusal has closed the stalled connection", func() bool {
+		probe := openConnection(t, address, livenessHeader+"\r\n")
+		defer probe.Close()
+		return readStatus(probe) == 200
+	})
+}

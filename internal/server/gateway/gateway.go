@@ -196,7 +196,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"PUT /v1/members/snapshot":                    requireOperator(g.applySnapshot),
 		"GET /v1/network":                             g.serveNetworkStatus,
 		"GET /v1/members/{position}/prune-log":        g.work.limitDocument(g.listMemberLog),
-		"GET /v1/members/{position}/prune-log/{name}": g.documentBudget.limitStream(g.serveMemberLogFile),
+		"GET /v1/members/{position}/prune-log/{name}": g.documentBudget.limitStream(g.work.limitDocument(g.serveMemberLogFile)),
 	}
 }
 

@@ -13,20 +13,20 @@ import (
 // failureLifetime is how long the failure of a file is a problem, unless a later access succeeds.
 const failureLifetime = time.Minute
 
-type timedFailure struct {
-	err      error
-	failedAt time.Time
-}
-
-// fileHealth has the outcome of the last access to files that uploads need.
-type fileHealth struct{ failure atomic.Pointer[timedFailure] }
+// fileHealth has the time of the last access to files that uploads need, or nil if that has succeeded.
+type fileHealth struct{ failedAt atomic.Pointer[time.Time] }
 
 func (h *fileHealth) setOutcome(err error) {
 	if err != nil {
-		h.failure.Store(&timedFailure{err, time.Now()})
-	} else if h.failure.Load() != nil {
-		h.failure.Store(nil)
+		h.failedAt.Store(new(time.Now()))
+	} else if h.failedAt.Load() != nil {
+		h.failedAt.Store(nil)
 	}
+}
+
+func (h *fileHealth) hasFailed() bool {
+	failedAt := h.failedAt.Load()
+	return failedAt != nil && time.Since(*failedAt) < failureLifetime
 }
 
 // gatewayHealthNode adds the problems of the gateway's own files to a node's status.
@@ -38,20 +38,19 @@ type gatewayHealthNode struct {
 	lacksAdminToken        bool
 }
 
-// GetStatus implements api.Node.
+// GetStatus implements api.Node. It omits the causes, which may quote a rule or name a depositor, because the status is public.
 func (n *gatewayHealthNode) GetStatus() api.Status {
 	var problems []api.Problem
-	for _, failure := range []*timedFailure{n.uploadFiles.failure.Load(), n.tokenList.failure.Load()} {
-		if failure != nil && time.Since(failure.failedAt) < failureLifetime {
-			problems = append(problems, api.Problem{Code: health.CodeUploadsFailing, Health: api.HealthCritical,
-				Summary: "The gateway refuses uploads: " + failure.err.Error() + ".", Advice: "Check the file, its permissions and its disk."})
-		}
+	if n.uploadFiles.hasFailed() || n.tokenList.hasFailed() {
+		problems = append(problems, api.Problem{Code: health.CodeUploadsFailing, Health: api.HealthCritical,
+			Summary: "The gateway refuses uploads, because its access log or its tokens have failed.",
+			Advice:  "See the node's log or an upload's error for the cause, and check those files, their permissions and their disk."})
 	}
 	if n.lacksAdminToken {
 		problems = append(problems, api.Problem{Code: health.CodeAlarm, Health: api.HealthWarning,
 			Summary: "The node could not load admin.token, so local commands have no token.", Advice: "See the node's log for the cause, and restart it."})
 	}
-	if n.denylist.IsInvalid() { // The cause may quote a rule, and the status is public.
+	if n.denylist.IsInvalid() {
 		problems = append(problems, api.Problem{Code: health.CodeAlarm, Health: api.HealthWarning,
 			Summary: "The gateway's denylist is invalid, so a rule may have no effect.", Advice: "See the node's log for the cause, and correct the file."})
 	}
