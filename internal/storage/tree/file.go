@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -103,8 +104,8 @@ func (c *fileCursor) ReadAt(destination []byte, offset int64) (count int, err er
 	for count < len(destination) && err == nil {
 		if next := offset + int64(count); next < c.getDataEnd() {
 			count += copy(destination[count:], c.data[next-c.dataOffset:])
-		} else {
-			_, err = c.readNextBlock(next)
+		} else if isRead, readErr := c.readNextBlock(next); !isRead {
+			err = cmp.Or(readErr, io.ErrUnexpectedEOF) // The checks of the sizes rule out an early end.
 		}
 	}
 	if err == nil && offset+int64(count) == c.frames[0].size {
