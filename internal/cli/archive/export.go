@@ -36,7 +36,9 @@ func resolveSource(ctx context.Context, gateway *client.Client, source string) (
 	if err != nil {
 		return tree.Entry{}, err
 	}
-	return newSource(gateway).Resolve(ctx, root, names...)
+	blocks := newSource(gateway)
+	blocks.Fetch = limitFetch(blocks.Fetch)
+	return blocks.Resolve(ctx, root, names...)
 }
 
 // Export writes the entry at source, "CID" or "CID/PATH", to outputPath. An outputPath of "-" selects Stdout, and an

@@ -1,0 +1,64 @@
+package archive
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
+)
+
+const (
+	// minFetchLimit exceeds the read-ahead of one file.
+	minFetchLimit = 12
+	// fetchRateDuration is the time constant of the measured rate, and so about how long the further reads in progress need.
+	fetchRateDuration = 10 * time.Second
+)
+
+// fetchLimiter bounds the concurrent reads by the rate at which they finish. Hundreds of reads that share a slow link would all time out.
+type fetchLimiter struct {
+	fetch tree.Fetch
+
+	mutex       sync.Mutex // Protects the fields below.
+	hasCapacity *sync.Cond
+	activeCount int
+	// recentChunkCount counts the chunks received until updatedAt, with exponential decay.
+	recentChunkCount float64
+	updatedAt        time.Time
+}
+
+// limitFetch returns fetch with a fetchLimiter. A call that waits notices the end of its context only once another returns.
+func limitFetch(fetch tree.Fetch) tree.Fetch {
+	l := &fetchLimiter{fetch: fetch, updatedAt: time.Now()}
+	l.hasCapacity = sync.NewCond(&l.mutex)
+	return l.fetchRecord
+}
+
+func (l *fetchLimiter) fetchRecord(ctx context.Context, key client.Key) ([]byte, error) {
+	l.mutex.Lock()
+	for l.activeCount >= l.updateLimit() {
+		l.hasCapacity.Wait()
+	}
+	l.activeCount++
+	l.mutex.Unlock()
+
+	data, err := l.fetch(ctx, key)
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updateLimit()
+	l.activeCount, l.recentChunkCount = l.activeCount-1, l.recentChunkCount+min(float64(len(data))/tree.ChunkBytes, 1)
+	// The limit has grown by at most 1, and one read has ended.
+	l.hasCapacity.Signal()
+	l.hasCapacity.Signal()
+	return data, err
+}
+
+// updateLimit needs the mutex, and returns the number of reads that may be in progress.
+func (l *fetchLimiter) updateLimit() int {
+	now := time.Now()
+	l.recentChunkCount, l.updatedAt = l.recentChunkCount*math.Exp(-float64(now.Sub(l.updatedAt))/float64(fetchRateDuration)), now
+	return minFetchLimit + int(l.recentChunkCount)
+}
