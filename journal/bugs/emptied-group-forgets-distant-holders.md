@@ -1,4 +1,6 @@
-# Partly open: an emptied group forgot holders behind the 14 nearest members
+# An emptied group forgot holders behind the 14 nearest members
+
+The remaining cases below are fixed by [K108](k108-unlisted-distant-holder.md) and [K109](k109-evicted-holder-behind-newcomers.md).
 
 - **Found by** a model that read the code. It was reproduced in the simulator only.
 - **Symptom.** Three waves of 7 full newcomers displace the 7 holders of a record that does not fit, and the last wave then loses all 7 disks. The record got 404 although the 7 holders ran, until one handed it over.
