@@ -512,6 +512,14 @@ class NetworkLog:
     def compute_date(self, entry_time):
         return self.last_checkpoint.started_at + entry_time
 
+    def compute_end_date(self):
+        return self.compute_date(self.last_checkpoint.time)
+
+    def is_stale(self, cited_time, head_time):
+        """Returns whether the checkpoint at cited_time was superseded more than 3 departure timeouts before head_time."""
+        next_index = bisect.bisect_right(self.checkpoint_times, cited_time)
+        return next_index < len(self.checkpoint_times) and self.checkpoint_times[next_index] < head_time - 3 * self.network.departure_timeout
+
     def select_entries(self, position, start_time, end_time):
         """Returns the member's current entry at start_time, and the states of its changes up to end_time."""
         entries = self.states.get(position, [])
@@ -598,49 +606,55 @@ def is_found(head, pruner_heads):
     return (head.deletion_count, head.hash_prefix) in pruner_heads
 
 
-class LastLog:
-    """Tells which dates are recent and which members are present."""
+class NetworkState:
+    """Tells which dates are recent and which members are present. running_notaries is None without a .running-notaries file."""
 
-    def __init__(self, logs):
-        self.log = max(logs, key=lambda log: (log.compute_date(log.last_checkpoint.time), CHECKPOINT_FORMAT.pack(*log.last_checkpoint)))
+    def __init__(self, logs_by_identity, running_notaries):
+        self.latest_logs = {notary: log for (notary, _), log in sorted(logs_by_identity.items())}
+        self.current_logs = [log for notary, log in self.latest_logs.items() if running_notaries is None or notary in running_notaries]
+        self.current_logs.sort(key=lambda log: (log.compute_end_date(), CHECKPOINT_FORMAT.pack(*log.last_checkpoint)))
 
-    def is_recent(self, date):
-        return date >= self.log.compute_date(self.log.last_checkpoint.time) - RECENT_NANOSECONDS
+    def is_recent(self, date, notary=None):
+        logs = self.current_logs[(len(self.current_logs) - 1) // 2], self.latest_logs.get(notary)
+        return all(date >= log.compute_end_date() - RECENT_NANOSECONDS for log in logs if log)
 
     def is_present(self, position):
-        return position in self.log.states and self.log.states[position][-1].state != ABSENT
+        states = self.current_logs[-1].states
+        return position in states and states[position][-1].state != ABSENT
 
 
-def count_lost_deletions(position, logs, last_log, pruner_heads):
+def count_lost_deletions(position, logs, state, pruner_heads):
     """Verifies that each head of the member at position is found, has expired or is lost."""
     counts = [count for count, _ in pruner_heads] or [0]
-    first_count, last_count, is_present, lost_count = min(counts), max(counts), last_log.is_present(position), 0
+    first_count, last_count, lost_counts = min(counts), max(counts), []
     for log in logs:
         for head in log.heads.get(position, []):
-            is_required = is_present and last_log.is_recent(log.compute_date(head.time))
-            if is_found(head, pruner_heads) or (head.deletion_count <= first_count and not is_required):
+            if is_found(head, pruner_heads):
                 continue
             require(
-                not is_present and head.deletion_count >= last_count,
+                not state.is_present(position) or not state.is_recent(log.compute_date(head.time), log.identity[0]),
                 f"node {position.hex()} has removed, shortened or forked its log: its files have the counts "
                 f"{first_count} to {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
             )
-            lost_count = max(lost_count, head.deletion_count - last_count)
-    return lost_count
+            if head.deletion_count > first_count:
+                lost_counts.append(head.deletion_count)
+    if not lost_counts:
+        return 0
+    return max(lost_counts) - (min(lost_counts) - 1 if min(lost_counts) < last_count else last_count)
 
 
-def verify_first_files(files, last_log):
+def verify_first_files(files, state):
     """Verifies that no present member lacks files that cannot have expired."""
     first_files = {file.pruner[1]: file for file in sorted(files, key=lambda file: -file.index)}
     for position, file in first_files.items():
         require(
-            file.deletion_count == 0 or not last_log.is_present(position) or not last_log.is_recent(file.created_at),
+            file.deletion_count == 0 or not state.is_present(position) or not state.is_recent(file.created_at),
             f"node {position.hex()} has removed, shortened or forked its log: "
             f"{file.path} is recent, and the {file.deletion_count} deletions before it are missing",
         )
 
 
-def verify_witnesses(logs_by_identity, last_log):
+def verify_witnesses(logs_by_identity, state):
     """Verifies that no present notary withholds a checkpoint that another has witnessed."""
     for log in logs_by_identity.values():
         for witness_time, position, checkpoint in log.witnesses:
@@ -648,23 +662,59 @@ def verify_witnesses(logs_by_identity, last_log):
             require(
                 (witnessed_log and checkpoint in witnessed_log.checkpoints)
                 or checkpoint.notary in log.network.revoked_notaries
-                or not last_log.is_present(position)
-                or not last_log.is_recent(log.compute_date(witness_time))
+                or not state.is_present(position)
+                or not state.is_recent(log.compute_date(witness_time), log.identity[0])
                 or witness_time > log.last_checkpoint.time - log.network.departure_timeout,
                 f"notary {position.hex()} has withheld a network log: {log.path} has witnessed its checkpoint {checkpoint.size}",
             )
 
 
-def verify_completeness(files, logs_by_identity, heads_by_pruner):
+def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notaries):
     """Verifies that nothing is withheld, and returns the number of lost deletions."""
-    logs = logs_by_identity.values()
-    if not logs:
+    logs, state = logs_by_identity.values(), NetworkState(logs_by_identity, running_notaries)
+    if not state.current_logs:
+        reason = "the given files have no log of an unrevoked notary that was running during the last fetch"
+        require(running_notaries is None, f"the audit cannot show that no log is withheld: {reason}")
         return 0
-    last_log, positions = LastLog(logs), sorted({position for log in logs for position in log.heads})
-    lost_count = sum(count_lost_deletions(position, logs, last_log, heads_by_pruner[position]) for position in positions)
-    verify_first_files(files, last_log)
-    verify_witnesses(logs_by_identity, last_log)
+    positions = sorted({position for log in logs for position in log.heads})
+    lost_count = sum(count_lost_deletions(position, logs, state, heads_by_pruner[position]) for position in positions)
+    verify_first_files(files, state)
+    verify_witnesses(logs_by_identity, state)
     return lost_count
+
+
+def find_head_time(log, batch, pruner_heads):
+    """Returns the time of the first found head of log that includes batch, or None."""
+    later_heads = (head for head in log.heads.get(batch.pruner, []) if head.deletion_count >= batch.deletion_count)
+    return next((head.time for head in later_heads if is_found(head, pruner_heads)), None)
+
+
+def is_confirmed_across_restart(log, cited_logs, batch, pruner_heads):
+    """Returns whether the notary of log confirms batch, if log has its head and a proof cites a predecessor among cited_logs."""
+    (notary, started_at), timeout = log.identity, log.network.departure_timeout
+    earlier_logs = [other for other in cited_logs if other.identity[0] == notary and other.identity[1] < started_at]
+    if not earlier_logs or (head_time := find_head_time(log, batch, pruner_heads)) is None:
+        return False
+    head_date, citations = log.compute_date(head_time), batch.intent.cited_by_prover.values()
+    predecessors = [
+        other
+        for other in earlier_logs
+        if head_date - 3 * timeout <= other.compute_end_date() <= started_at + timeout and any(cited & other.checkpoints for cited in citations)
+    ]
+    series = [*predecessors, log]
+    cited_times = [(other, checkpoint.time) for other in series for cited in citations for checkpoint in cited & other.checkpoints]
+    if not predecessors or len(cited_times) < len(citations):
+        return False
+    if any(other.is_stale(cited_time, head_date - other.identity[1]) for other, cited_time in cited_times):
+        return False
+    start_date = max(head_date - 3 * timeout, *(other.compute_date(cited_time) for other, cited_time in cited_times)) - timeout
+    for other in series:
+        period = max(start_date - other.identity[1], 0), head_date + timeout - other.identity[1]
+        if all(other.may_count(member, *period) for member in batch.intent.group):
+            nearer = other.find_nearer_members(batch.intent.group, batch.deleted_keys)
+            if not any(other.must_count(member, keys, *period) for member, keys in nearer.items()):
+                return True
+    return False
 
 
 def evaluate_group(log, batch, pruner_heads):
@@ -672,13 +722,11 @@ def evaluate_group(log, batch, pruner_heads):
     group, timeout = batch.intent.group, log.network.departure_timeout
     cited_by_proof = [cited & log.checkpoints for cited in batch.intent.cited_by_prover.values()]
     cited_times = [checkpoint.time for cited in cited_by_proof for checkpoint in cited]
-    later_heads = (head for head in log.heads.get(batch.pruner, []) if head.deletion_count >= batch.deletion_count)
-    head_time = next((head.time for head in later_heads if is_found(head, pruner_heads)), None)
+    head_time = find_head_time(log, batch, pruner_heads)
     if not all(cited_by_proof) or head_time is None or not all(member in log.states for member in group):
         return False, []
     oldest_time, newest_time, end_time = min(cited_times), max(cited_times), log.last_checkpoint.time
-    next_index = bisect.bisect_right(log.checkpoint_times, oldest_time)
-    if oldest_time < end_time and log.checkpoint_times[next_index] < head_time - 3 * timeout:
+    if log.is_stale(oldest_time, head_time):
         return False, []
     nearer = log.find_nearer_members(group, batch.deleted_keys)
     period = max(newest_time - timeout, head_time - 4 * timeout, 0), head_time + timeout
@@ -692,14 +740,16 @@ def evaluate_group(log, batch, pruner_heads):
 def classify_batch(batch, logs, pruner_heads):
     """Returns the verdict of all logs on the group of batch, and the omitted members."""
     identities = {(checkpoint.notary, checkpoint.started_at) for cited in batch.intent.cited_by_prover.values() for checkpoint in cited}
-    results = [evaluate_group(logs[identity], batch, pruner_heads) for identity in identities if identity in logs]
+    cited_logs = [logs[identity] for identity in identities if identity in logs]
+    results = [evaluate_group(log, batch, pruner_heads) for log in cited_logs]
     omitted = sorted({member for _, members in results for member in members})
-    if any(is_confirmed for is_confirmed, _ in results):
+    later_results = (is_confirmed_across_restart(log, cited_logs, batch, pruner_heads) for log in logs.values())
+    if any(is_confirmed for is_confirmed, _ in results) or any(later_results):
         return UNVERIFIED if omitted else VERIFIED, omitted
     return CONTRADICTED if omitted else UNVERIFIED, omitted
 
 
-def verify_groups(files, logs, heads_by_pruner, is_strict):
+def verify_groups(files, logs, heads_by_pruner):
     """Returns the number of confirmed deletions by verdict, and the problems that make the logs invalid."""
     counts, problems = dict.fromkeys((VERIFIED, UNVERIFIED, CONTRADICTED), 0), []
     for batch in (batch for file in files for batch in file.batches):
@@ -707,8 +757,6 @@ def verify_groups(files, logs, heads_by_pruner, is_strict):
         counts[verdict] += len(batch.deleted_keys)
         if verdict == CONTRADICTED:
             problems.append(f"{batch.location}: the group leaves out the nearer members [{' '.join(member.hex() for member in omitted)}]")
-    if is_strict and counts[UNVERIFIED]:
-        problems.append(f"{counts[UNVERIFIED]} deletions have an unverified group, expected 0 with --strict")
     return counts, problems
 
 
@@ -763,12 +811,20 @@ def list_files(path):
     return files
 
 
+def read_running_notaries(paths):
+    """Returns the keys in the .running-notaries files of the directories among paths, or None if there is no such file."""
+    files = [path / ".running-notaries" for path in paths if (path / ".running-notaries").exists()]
+    lines = [line for file in files for line in file.read_text(errors="replace").split()]
+    require(all(re.fullmatch("[0-9a-fA-F]{64}", line) for line in lines), ".running-notaries has a line that is not a public key")
+    return set(map(bytes.fromhex, lines)) if files else None
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", required=True, type=pathlib.Path, help="the network file")
     parser.add_argument("--gateway", help="also fetch the records from this URL and recompute the digests")
     parser.add_argument("--retry-timeout", type=float, default=120, metavar="SECONDS", help="for how long to retry one record (default: 120)")
-    parser.add_argument("--strict", action="store_true", help="also fail if the group of a deletion is unverified")
+    parser.add_argument("--strict", action="store_true", help="also fail if a deletion is lost or unconfirmed, or its group is unverified")
     parser.add_argument("--json", action="store_true", help="print the counts as JSON, also if a group makes the logs invalid")
     parser.add_argument("paths", nargs="+", type=pathlib.Path, metavar="PATH", help="a log file or a directory of them")
     arguments = parser.parse_args()
@@ -776,16 +832,26 @@ def main():
         parser.error("--gateway is empty, expected a URL")
     try:
         network, paths = Network(arguments.network), [file for path in arguments.paths for file in list_files(path)]
+        running_notaries = read_running_notaries(arguments.paths)
+        # A running notary records further heads, which prune logs that were read before its log would lack.
+        copies = [NetworkLog(path, network) for path in paths if path.suffix == ".netlog"]
+        # A running member may have started a file since the first listing.
+        paths = [file for path in arguments.paths for file in list_files(path)]
         files = verify_chains([LogFile(path, network.authority, network.ring_count) for path in paths if path.suffix != ".netlog"])
-        logs = select_network_logs([NetworkLog(path, network) for path in paths if path.suffix == ".netlog"], files, network)
+        logs = select_network_logs(copies, files, network)
         heads_by_pruner = collect_heads(files)
-        lost_count = verify_completeness(files, logs, heads_by_pruner)
-        group_counts, problems = verify_groups(files, logs, heads_by_pruner, arguments.strict)
+        lost_count = verify_completeness(files, logs, heads_by_pruner, running_notaries)
+        group_counts, problems = verify_groups(files, logs, heads_by_pruner)
         confirmed = [deletion for file in files for deletion in file.deletions]
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]
+        if arguments.strict and (not logs or group_counts[UNVERIFIED] or unconfirmed or lost_count):
+            problems.append(
+                f"{group_counts[UNVERIFIED]} deletions have an unverified group, {len(unconfirmed)} are unconfirmed and {lost_count} lost, "
+                f"with {len(logs)} network logs; --strict expects no such deletion, and a network log"
+            )
         if arguments.json:
             counts = {f"{verdict}_group_count": count for verdict, count in group_counts.items()}
-            print(json.dumps({"deletion_count": len(confirmed), **counts, "lost_deletion_count": lost_count}))
+            print(json.dumps({"deletion_count": len(confirmed), **counts, "lost_deletion_count": lost_count, "completeness_checked": bool(logs)}))
         if problems:
             raise InvalidLog(problems[0])
         if arguments.gateway:
@@ -800,6 +866,8 @@ def main():
     if not arguments.json:
         print(f"valid: {len(files)} files, {len(confirmed)} confirmed and {len(unconfirmed)} unconfirmed deletions")
         print(f"{len(logs)} network logs: {group_counts[VERIFIED]} deletions verified, {group_counts[UNVERIFIED]} unverified and {lost_count} lost")
+        if not logs:
+            print("notice: without network logs, only the given entries were checked, and not whether any are missing", file=sys.stderr)
 
 
 if __name__ == "__main__":

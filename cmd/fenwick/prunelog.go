@@ -66,12 +66,13 @@ func newPruneLogVerifyCommand() *cobra.Command {
 		Long: "Check the chain, signatures, certificates and quorums of logs. With --gateway, also fetch each deleted record\n" +
 			"and recompute its digest. Exits 0 only if every entry is valid.\n\n" +
 			"If the paths have the notaries' network logs, as after \"fetch --all\", also check that each deletion's provers were\n" +
-			"the close group, and that no present member has withheld a part of its log.\n\n" + pruneLogPathHelp,
+			"the close group, and that no present member has withheld a part of its log. A directory of \"fetch --all\" fails\n" +
+			"without the log of a notary that was running during that fetch.\n\n" + pruneLogPathHelp,
 		Args: cobra.MinimumNArgs(1),
 	}
 	networkPath := command.Flags().String("network", "", "the trusted network `FILE`")
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
-	isStrict := command.Flags().Bool("strict", false, "also fail if the network logs do not verify the group of every deletion")
+	isStrict := command.Flags().Bool("strict", false, "also fail if a deletion is lost or unconfirmed, or the network logs do not verify its group")
 	gateway := addGatewayFlags(command)
 	command.Flags().Lookup("gateway").Usage = "`URL` of any node's gateway, to fetch the deleted records from"
 	cobra.CheckErr(command.MarkFlagRequired("network"))
@@ -104,6 +105,9 @@ func newPruneLogVerifyCommand() *cobra.Command {
 		}
 		if err != nil {
 			return err
+		}
+		if !report.IsCompletenessChecked {
+			command.PrintErrln(`notice: without network logs, only the given entries were checked, and not whether any are missing; an audit needs "fetch --all"`)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "valid: deletions %d, unconfirmed %d, batches %d, files %d, chains %d, digests recomputed %d, groups verified %d\n",
 			report.DeletionCount, report.UnconfirmedCount, report.BatchCount, report.FileCount, report.ChainCount, report.RecomputedCount, report.VerifiedGroupCount)
@@ -180,7 +184,8 @@ func fetchAllLogs(command *cobra.Command, mirror *logaudit.Mirror, gateway *clie
 	command.PrintErrf("asked for the logs of %d members and %d leavers; %d departed members have no kept log, because they were evicted or handed over none, or their copies have expired or are lost\n",
 		census.MemberCount, census.LeaverCount, census.AbsentCount)
 	if census.NotaryCount == 0 {
-		command.PrintErrln("notice: no member has a network log, so groups and withheld logs cannot be checked; see \"fenwick network delegate\"")
+		reportFailure(errors.New(`no running notary has given its network log, so the audit cannot show that no log is withheld; ` +
+			`start a notary, or have the authority appoint one with "fenwick network delegate --role notary"`))
 	}
 	for _, position := range census.Outdated {
 		command.PrintErrf("notice: node %s was evicted or revoked, so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)

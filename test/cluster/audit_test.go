@@ -24,13 +24,19 @@ func TestAuditorFetchesEveryLogThroughOneGateway(t *testing.T) {
 	members := cluster.listNodes()
 	waitForPlacement(t, listKeys(records), members)
 
+	// The three leavers may be the founding notaries.
+	for _, node := range members[3:5] {
+		runCommand(t, "network", "delegate", "--role", "notary", node.PublicKey.String(),
+			"--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", node.Gateway)
+	}
+
 	// The first leaver's log outlives both members that it was handed to.
 	firstLeaver := members[0]
 	for leavers := []devnet.Node{firstLeaver}; len(leavers) > 0; leavers = leavers[1:] {
 		cluster.runDevnet("leave", leavers[0].Name)
 		members = excludeNodes(members, leavers[0])
 		for _, node := range members {
-			if _, err := os.Stat(filepath.Join(node.DataDirectory, "kept-logs")); err == nil && leavers[0].Name == firstLeaver.Name {
+			if kept, _ := filepath.Glob(filepath.Join(node.DataDirectory, "kept-logs", firstLeaver.Position.String()+"-*")); len(kept) > 0 && leavers[0].Name == firstLeaver.Name {
 				leavers = append(leavers, node)
 			}
 		}

@@ -18,8 +18,8 @@ func init() {
 		{"distant keys are judged by their ends", detectByTest("storage/networklog", "TestEndsOfABatchDecideAsAllItsKeysDo"), []edit{
 			{groups, "isWithinHalfRing(span, l.ring.GetRingCount()) &&", ""},
 		}},
-		{"recent head expires", byAudit, []edit{{withheld, "isPresent && !p.latestEarlier.date.Before(recentDate)", "false"}}},
-		{"recent file expires", byAudit, []edit{{withheld, "&& !p.files[0].createdAt.Before(recentDate)", "&& false"}}},
+		{"recent head expires", byAudit, []edit{{withheld, "state.isRecent(notary, head.date) {", "state.isRecent(notary, head.date) && head.count > first {"}}},
+		{"recent file expires", byAudit, []edit{{withheld, "&& !p.files[0].createdAt.Before(state.date.Add(-recentAge))", "&& false"}}},
 		{"network log may be withheld", byAudit, []edit{{withheld, "(!isGiven || !log.HasCheckpoint(checkpoint))", "isGiven && !log.HasCheckpoint(checkpoint)"}}},
 		{"unfetched network log is required", byAudit, []edit{{withheld, "&& witness.IsSettled(witnessed.Time)", ""}}},
 		{"notary witnesses nothing", detectByTest("testing/sim", "TestWithheldNetworkLogFailsAFirstAudit"), []edit{
@@ -47,7 +47,7 @@ func init() {
 		{"newest checkpoint accuses", byAudit, []edit{{groups, "l.checkpoints[oldestIndex].Time - l.tolerance", "newestTime - l.tolerance"}}},
 		{"tree hash is ignored", byAudit, []edit{{parse, "|| checkpoint.Root != tree.computeRoot()", ""}}},
 		{"anyone is a notary", byAudit, []edit{{parse, "!isAppointed(network, first.id.Notary, first.delegation)", "false"}}},
-		{"withheld log counts as lost", byAudit, []edit{{withheld, "isPresent || p.lowestLater.count < last", "p.lowestLater.count < last"}}},
+		{"withheld log counts as lost", byAudit, []edit{{withheld, "state.isRecent(notary, head.date) {", "state.isRecent(notary, head.date) && head.count < last {"}}},
 		{"lost head is not repeated", detectByTest("testing/sim", "TestWithheldLogFailsAFirstAudit"), []edit{
 			{"server/notary/reporter.go", "&& !last.isRecorded", "&& false"},
 		}},

@@ -27,6 +27,8 @@ var ErrIncomplete = errors.New("the log was not handed over completely")
 var ErrNoManifest = errors.New("the log was handed over by an earlier version, without a manifest, so its copies may be incomplete; " +
 	"verify the prune-log directory on the disk of the node")
 
+var errNoLastLeave = fmt.Errorf("%w: the node has left, and no member that answered keeps the log of its last leave", ErrDiscarded)
+
 const (
 	// memberConcurrency is the number of members that FetchAll asks at a time. A stalled one takes a slot for 25 s.
 	memberConcurrency = 256
@@ -44,7 +46,7 @@ const evictedTimeout = 10 * time.Second
 type Census struct {
 	// MemberCount is the present and the evicted members that have answered, and LeaverCount the others whose logs members keep.
 	MemberCount, LeaverCount int
-	// NotaryCount is the members that have network logs.
+	// NotaryCount is the notaries that attest now, and whose logs the mirror has.
 	NotaryCount int
 	// AbsentCount is the departed members whose logs no member keeps: they were evicted or handed over none, or the copies have expired or are lost.
 	AbsentCount int
@@ -86,19 +88,29 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			reportFailure(err)
 		}
 	}
-	members, err := collectListings(ctx, gateway, report)
+	members, err := collectListings(ctx, gateway, nil, report)
+	if err != nil {
+		return Census{}, err
+	}
+	if err := m.saveRunningNotaries(nil); err != nil { // Until the fetch ends, the network logs are ahead of the prune logs.
+		return Census{}, err
+	}
+	m.fetchKeptNetworkLogs(ctx, gateway, members, report)
+	members, notaries, err := m.synchronizeNetworkLogs(ctx, gateway, members, report)
 	if err != nil {
 		return Census{}, err
 	}
 	copies, census := findCopies(members, report)
 	census.Unconfirmed = checkUnknownMembers(members, report)
-	census.NotaryCount = m.fetchNetworkLogs(ctx, gateway, members, report)
+	census.NotaryCount = len(notaries)
+	readEvictions := sync.OnceValues(m.readLoggedEvictions)
 	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
 	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {
 		listed[members[index].Position] = &members[index].Member
 	}
 	slices.SortFunc(positions, placement.Position.Compare)
+	var retired []placement.Position // protected by mutex
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
 	for _, position := range slices.Compact(positions) {
@@ -113,6 +125,16 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		group.Go(func() error {
 			remote := &assembledLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
 			next, err := m.fetchNode(ctx, remote)
+			if errors.Is(err, errNoLastLeave) && !node.isListed {
+				isEvicted, readErr := readEvictions()
+				if err = errors.Join(err, readErr); isEvicted[position] {
+					remote.node.hasLeft, remote.node.marker.kind = false, markerExcluded
+					next, err = m.fetchNode(ctx, &assembledLog{gateway: gateway, mirror: m, node: remote.node, maxIncarnation: math.MaxUint64})
+					mutex.Lock()
+					retired = append(retired, position)
+					mutex.Unlock()
+				}
+			}
 			if err != nil {
 				report(node.describeFailure(err))
 			}
@@ -122,7 +144,11 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			return ctx.Err()
 		})
 	}
-	return census, cmp.Or(group.Wait(), ctx.Err())
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return census, err
+	}
+	census.Outdated = slices.SortedFunc(slices.Values(append(census.Outdated, retired...)), placement.Position.Compare)
+	return census, m.saveRunningNotaries(notaries)
 }
 
 // auditedNode is a node whose log is in the mirror or on a member.
@@ -136,7 +162,7 @@ type auditedNode struct {
 }
 
 // newAuditedNode combines the gateway's record of a node, or nil, with the mirror's marker. A node without a record has departed,
-// and counts as a leaver unless an earlier fetch saw its eviction or revocation.
+// and counts as a leaver unless an earlier fetch saw its eviction or revocation, or FetchAll finds that in the network logs.
 func newAuditedNode(member *client.Member, earlier marker, copies []client.PruneLogAddress) auditedNode {
 	if member == nil {
 		return auditedNode{marker: earlier, hasLeft: earlier.kind != markerExcluded, copies: copies}
@@ -195,7 +221,7 @@ func (m *Mirror) fetchNode(ctx context.Context, remote *assembledLog) (next mark
 		}
 	case remote.hasUnlistedCopy: // err has that failure, and the copy may be the last one.
 	case next.kind != markerFinal:
-		err = errors.Join(err, fmt.Errorf("%w: the node has left, and no member that answered keeps the log of its last leave", ErrDiscarded))
+		err = errors.Join(err, errNoLastLeave)
 	}
 	return next, err
 }
@@ -241,9 +267,12 @@ func (l *listedMember) coversIncarnation(incarnation uint64) bool {
 }
 
 // collectListings returns the gateway's members with their listings, in ascending order of position.
-// A listing can add members to the gateway's table, so it repeats until the table has no new one.
-func collectListings(ctx context.Context, gateway *client.Client, report func(error)) ([]*listedMember, error) {
+// A listing can add members to the gateway's table, so it repeats until the table has no new one. It continues from earlier, a previous result.
+func collectListings(ctx context.Context, gateway *client.Client, earlier []*listedMember, report func(error)) ([]*listedMember, error) {
 	listed := map[placement.Position]*listedMember{}
+	for _, member := range earlier {
+		listed[member.Position] = member
+	}
 	for round := 0; ; round++ {
 		table, err := gateway.ListMembers(ctx)
 		if err != nil {
@@ -258,7 +287,7 @@ func collectListings(ctx context.Context, gateway *client.Client, report func(er
 			break
 		}
 		for _, member := range requestListings(ctx, gateway, added, report) {
-			listed[member.Position], member.isLate = member, round > 0
+			listed[member.Position], member.isLate = member, round > 0 || earlier != nil
 		}
 	}
 	return slices.SortedFunc(maps.Values(listed), func(a, b *listedMember) int { return a.Position.Compare(b.Position) }), nil

@@ -155,8 +155,9 @@ func findFileName(content []byte) string {
 	return prunelog.FileID{Chain: prunelog.ChainID(chain), Index: index}.FormatName()
 }
 
-func verifyPaths(paths ...string) (prunelog.Report, error) {
-	return prunelog.Verify(context.Background(), paths, prunelog.VerifyOptions{Network: testNetwork})
+// verifyPaths verifies the prune logs in directory by themselves, because the networks of these tests have no notary.
+func verifyPaths(directory string) (prunelog.Report, error) {
+	return prunelog.Verify(context.Background(), listFiles(directory), prunelog.VerifyOptions{Network: testNetwork})
 }
 
 func listFiles(directory string) []string {

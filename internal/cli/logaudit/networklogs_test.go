@@ -35,7 +35,7 @@ func signNetworkLog(states ...networklog.State) (content []byte) {
 // fetchFromNotary runs FetchAll on a network whose only member has the network log content, and lists listedSize bytes of it.
 func fetchFromNotary(t *testing.T, directory string, content []byte, listedSize int) (_ FetchResult, reported error) {
 	document := must(json.Marshal(map[string]any{
-		"members":      []client.Member{{State: client.StateActive}},
+		"members":      []client.Member{{State: client.StateActive, PublicKey: testOutsider.key.Public()}},
 		"network_logs": []client.PruneLogFile{{Name: "../outside.netlog", Size: 1}, {Name: networkLogName, Size: int64(listedSize)}},
 	}))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

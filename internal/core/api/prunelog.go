@@ -19,8 +19,10 @@ type PruneLogListing struct {
 	Incarnation *uint64 `json:"incarnation,omitempty"`
 	// UnknownMembers, for a member's own log, has the present and recently evicted members of its table that the gateway lacks even after an exchange of tables.
 	UnknownMembers []MemberID `json:"unknown_members,omitempty"`
-	// NetworkLogs, for the own log of a notary, has its network logs, oldest first.
+	// NetworkLogs, for the own log of a notary, has its network logs, oldest first. Those that the member keeps of notaries that have left follow.
 	NetworkLogs []PruneLogFile `json:"network_logs,omitempty"`
+	// IsNotaryStopped reports that the member has network logs of its own, but does not attest now.
+	IsNotaryStopped bool `json:"notary_stopped,omitempty"`
 }
 
 // MemberID identifies one incarnation of a member.

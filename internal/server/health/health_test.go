@@ -66,6 +66,7 @@ func TestEvaluate(t *testing.T) {
 		{"warning [pruning_blocked]", func(o *Observation, s *api.Status) {
 			o.IsSurplusOverdue, s.BlockedCells = true, make([]api.BlockedCell, 1)
 		}},
+		{"warning [no_notary]", func(o *Observation, _ *api.Status) { o.LacksNotary = true }},
 		{"warning [notary_stopped]", func(o *Observation, _ *api.Status) { o.NotaryStopCause = api.ErrBusy }},
 		{"warning [prune_log_shortened]", func(o *Observation, _ *api.Status) { o.MissingDeletionCount = 1 }},
 	} {

@@ -37,6 +37,7 @@ const (
 	CodePruningBlocked    api.ProblemCode = "pruning_blocked"
 	CodePruneLogShortened api.ProblemCode = "prune_log_shortened"
 	CodeNotaryStopped     api.ProblemCode = "notary_stopped"
+	CodeNoNotary          api.ProblemCode = "no_notary"
 	CodeSnapshotOverdue   api.ProblemCode = "snapshot_overdue"
 	CodeJoining           api.ProblemCode = "joining"
 	CodeNoAddress         api.ProblemCode = "no_address"
@@ -91,6 +92,8 @@ type Observation struct {
 	MissingDeletionCount int64
 	// NotaryStopCause is nil unless the node is a notary that cannot extend its network log.
 	NotaryStopCause error
+	// LacksNotary reports that no present member is a notary.
+	LacksNotary bool
 }
 
 // alarmKinds explains the alarms that contain each phrase. The last one matches every alarm.
@@ -274,6 +277,10 @@ func (l *problemList) addStorage(o Observation) {
 	if o.MissingDeletionCount > 0 {
 		l.add(CodePruneLogShortened, api.HealthWarning, fmt.Sprintf("The prune log was discarded or shortened, so auditors cannot check %d of this node's deletions.", o.MissingDeletionCount),
 			"Stop the node and restore its prune-log directory. If that is lost, tell the network's authority and delete the file "+TotalsFile+".")
+	}
+	if o.LacksNotary && o.HasLease {
+		l.add(CodeNoNotary, api.HealthWarning, "The network has no notary, so audits of its deletions fail and no receipt is issued.",
+			`Tell the network's authority, who can have one started, or appoint one with "fenwick network delegate --role notary".`)
 	}
 	if o.NotaryStopCause != nil {
 		l.add(CodeNotaryStopped, api.HealthWarning, fmt.Sprintf("This notary attests no deletions: %v.", o.NotaryStopCause),

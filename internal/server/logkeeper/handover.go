@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 	maxCandidateCount = 16
 )
 
-// HandOver copies a leaver's own log, and each log that it keeps, to other members. One task calls SendLogs and Reset.
+// HandOver copies a leaver's own prune log and network logs, and each log that it keeps, to other members. One task calls SendLogs and Reset.
 type HandOver struct {
 	service *Service
 	// retryUntil is zero before the first failed pass.
@@ -68,7 +70,7 @@ func (h *HandOver) ListAlarms() (alarms []string) {
 	return alarms
 }
 
-// setKeptError records the result for directory, which is a kept log or Directory, and updates the alarm.
+// setKeptError records the result for directory, which is a kept log, a network log or the directory of either, and updates the alarm.
 func (h *HandOver) setKeptError(directory string, err error) {
 	if h.keptErrors[directory] = err; err == nil {
 		delete(h.keptErrors, directory)
@@ -77,8 +79,14 @@ func (h *HandOver) setKeptError(directory string, err error) {
 		h.keptLogAlarm.Store(nil)
 		return
 	}
-	cause := h.keptErrors[slices.Min(slices.Collect(maps.Keys(h.keptErrors)))]
-	h.keptLogAlarm.Store(new(fmt.Sprintf("not every log of an earlier leaver was handed over, so keep the directory %s for auditors: %v", Directory, cause)))
+	first := slices.Min(slices.Collect(maps.Keys(h.keptErrors)))
+	alarm := "not every log of an earlier leaver was handed over, so keep the directory " + Directory
+	if strings.HasPrefix(first, networklog.Directory) {
+		alarm = "not every network log was handed over, so keep the directory " + networklog.Directory
+	} else if strings.HasPrefix(slices.Max(slices.Collect(maps.Keys(h.keptErrors))), networklog.Directory) {
+		alarm += ", and " + networklog.Directory + ","
+	}
+	h.keptLogAlarm.Store(new(fmt.Sprintf("%s for auditors: %v", alarm, h.keptErrors[first])))
 }
 
 // SendLogs makes one attempt for each unfinished or changed log, and reports whether the node may depart in incarnation.
@@ -100,6 +108,7 @@ func (h *HandOver) SendLogs(incarnation uint64, retryTimeout time.Duration) bool
 		h.setKeptError(Directory, err)
 	}
 	isFinished := h.sendLog(nil, mayRetry) && (err == nil || !mayRetry)
+	isFinished = h.sendNetworkLogs(mayRetry) && isFinished
 	for _, log := range h.orderCopies(logs) {
 		isFinished = h.sendLog(&log, mayRetry) && isFinished
 	}

@@ -15,14 +15,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
-	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
 // HandleOffer answers wire.MethodOfferLog. The manifest is durable before the reply.
 func (s *Service) HandleOffer(sender placement.Position, offer *wire.OfferLog) transport.Message {
 	content, id := encodeManifest(offer)
 	log := &api.KeptLog{Pruner: offer.Pruner, Sender: sender, ID: id}
-	if len(offer.Files) > maxManifestFileCount || slices.ContainsFunc(offer.Files, func(file api.PruneLogFile) bool { return !prunelog.IsFileName(file.Name) }) {
+	if len(offer.Files) > maxManifestFileCount || slices.ContainsFunc(offer.Files, func(file api.PruneLogFile) bool { return !isFileOf(log, file.Name) }) {
 		return wire.StatusMalformed.NewReply()
 	}
 	s.writeLock.Lock()
@@ -82,7 +81,7 @@ func (s *Service) listReplacedCopies(log *api.KeptLog, offer *wire.OfferLog) (re
 // HandleKeep answers wire.MethodKeepLog. The bytes are durable before the reply.
 func (s *Service) HandleKeep(sender placement.Position, request *wire.KeepLog, data []byte) transport.Message {
 	log := &api.KeptLog{Pruner: request.Pruner, Sender: sender, ID: request.ID}
-	if !prunelog.IsFileName(request.Name) || len(data) == 0 || request.ID == (record.Key{}) {
+	if !isFileOf(log, request.Name) || len(data) == 0 || request.ID == (record.Key{}) {
 		return wire.StatusMalformed.NewReply()
 	}
 	s.writeLock.Lock()

@@ -78,7 +78,7 @@ func encodeManifest(offer *wire.OfferLog) (content []byte, id record.Key) {
 
 // computeDigest returns the SHA-256 of the first file.Size bytes of a file of log.
 func (s *Service) computeDigest(log *api.KeptLog, file api.PruneLogFile) (record.Key, error) {
-	opened, err := s.FS.Open(path.Join(getLogDirectory(log), file.Name))
+	opened, err := s.openLogFile(log, file.Name)
 	if err != nil {
 		return record.Key{}, err
 	}

@@ -67,8 +67,11 @@ type Config struct {
 	CapacityBytes int64
 	// CountMissingDeletions returns the number of deletions that the node's own log has lost.
 	CountMissingDeletions func() (int64, error)
-	// PrepareAudit, unless nil, runs during an auditor's listing of the node's own log, and returns its network logs.
-	PrepareAudit func() ([]api.PruneLogFile, error)
+	// PrepareAudit, unless nil, runs during an auditor's listing of the node's own log, and returns its network logs and whether it attests now.
+	PrepareAudit func() (_ []api.PruneLogFile, isCurrent bool, _ error)
+	// EndNetworkLogs, unless nil, returns the node's network logs, oldest first, which no longer change during the leave.
+	EndNetworkLogs func() ([]api.PruneLogFile, error)
+	Network        *identity.Network
 }
 
 // Service is one node's part in serving and keeping prune logs.
@@ -161,7 +164,7 @@ func (s *Service) listFiles(log *api.KeptLog) ([]api.PruneLogFile, error) {
 	names, err := s.listNames(getLogDirectory(log))
 	files := []api.PruneLogFile{}
 	for _, name := range names {
-		if !prunelog.IsFileName(name) {
+		if !isFileOf(log, name) {
 			continue
 		}
 		if info, err := s.FS.Stat(path.Join(getLogDirectory(log), name)); err == nil {
@@ -175,12 +178,12 @@ func (s *Service) listFiles(log *api.KeptLog) ([]api.PruneLogFile, error) {
 	return files, err
 }
 
-// openLogFile opens a file of a prune log or, if log is nil, also one of the node's network logs.
+// openLogFile opens a file of a prune log or, if log is nil, also a network log that the node has.
 func (s *Service) openLogFile(log *api.KeptLog, name string) (vfs.File, error) {
 	if _, isNetworkLog := networklog.ParseFileName(name); isNetworkLog && log == nil {
-		return s.UnmonitoredFS.Open(path.Join(networklog.Directory, name))
+		return s.openNetworkLog(name)
 	}
-	if !prunelog.IsFileName(name) {
+	if !isFileOf(log, name) {
 		return nil, fs.ErrNotExist
 	}
 	return s.FS.Open(path.Join(getLogDirectory(log), name))
@@ -228,11 +231,15 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 		}
 	}
 	if err == nil && len(request.MemberDigests) > 0 && s.PrepareAudit != nil {
-		listing.NetworkLogs, err = s.PrepareAudit()
+		var isCurrent bool
+		listing.NetworkLogs, isCurrent, err = s.PrepareAudit()
+		listing.IsNotaryStopped = !isCurrent && len(listing.NetworkLogs) > 0
 	}
 	if err != nil {
 		return classifyError(err).NewReply()
 	}
+	listing.NetworkLogs = append(listing.NetworkLogs, s.listKeptNetworkLogs(listing.Kept)...)
+	listing.Kept = slices.DeleteFunc(listing.Kept, isNetworkLogCopy)
 	if len(request.MemberDigests) > 0 {
 		listing.UnknownMembers = listDifferingMembers(s.selectAuditedMembers(s.ListMembers()), request.MemberDigests)
 	}

@@ -37,8 +37,9 @@ type Snapshot struct {
 	Status   api.Status
 	View     *membership.View
 	HasLease bool
-	// LacksAddress and NotaryStopCause are as in health.Observation.
+	// LacksAddress, LacksNotary and NotaryStopCause are as in health.Observation.
 	LacksAddress    bool
+	LacksNotary     bool
 	NotaryStopCause error
 	// IsCatchingUp reports that the node has yet to compare some of its keys since a start or a lapse of its lease.
 	IsCatchingUp bool
@@ -162,8 +163,8 @@ func (s *Service) assessNode() Snapshot {
 		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt), UnsupportedDuration: now.Sub(s.supportedAt),
 		HasReachedPeer: s.Client.HasReachedPeer(), LacksAddress: snapshot.LacksAddress, NotaryStopCause: snapshot.NotaryStopCause, WriteBlockers: coverage.WriteBlockers,
 		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
-		IsFull:           now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
-		IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),
+		IsFull:      now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
+		LacksNotary: snapshot.LacksNotary, IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),
 	})
 	return snapshot
 }

@@ -62,12 +62,17 @@ func (n *Node) StartLeave() error {
 func (n *Node) runLeave() {
 	changed, handedOverCount, coverage := n.membership.Subscribe(), int64(-1), groupCoverage{}
 	var handedOverIncarnation uint64
+	var hasStartedHandOver bool
 	for {
 		localState := n.membership.GetLocalState()
 		switch {
 		case localState.Self.GetState() != identity.StateLeaving:
 			handedOverCount, coverage = -1, groupCoverage{}
 			n.logKeeper.HandOver.Reset()
+			if hasStartedHandOver {
+				hasStartedHandOver = false
+				n.notary.Recorder.Resume()
+			}
 			timeout := sched.Forever
 			if n.store.HasRestoredData() && n.store.CheckRestoredData() != nil { // Only another check clears the alarm of a canceled leave.
 				timeout = n.config.Network.LeaseDuration()
@@ -82,6 +87,7 @@ func (n *Node) runLeave() {
 				sched.Sleep(n.runtime, n.config.Network.LeaseDuration())
 			}
 		case handedOverCount != n.log.GetDeletionCount() || handedOverIncarnation != localState.Self.Incarnation:
+			hasStartedHandOver = true
 			if deletionCount := n.log.GetDeletionCount(); n.logKeeper.HandOver.SendLogs(localState.Self.Incarnation, n.config.Network.Scale(handOverRetryTimeout)) {
 				handedOverCount, handedOverIncarnation = deletionCount, localState.Self.Incarnation
 			} else {

@@ -38,7 +38,7 @@ func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.C
 		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
 		Authority: n.config.Network.Authority, FetchRecords: n.membership.FetchRecords, GetRecordAge: n.membership.GetRecordAge,
 		Retention: retention, CapacityBytes: n.config.CapacityBytes,
-		PrepareAudit: n.notary.PrepareAudit,
+		PrepareAudit: n.notary.PrepareAudit, EndNetworkLogs: n.notary.PrepareHandOver, Network: n.config.Network,
 		CountMissingDeletions: func() (int64, error) {
 			_, err := n.log.CountLostDeletions()
 			return n.monitor.GetMissingDeletionCount(), err
@@ -53,6 +53,7 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 	localState := n.membership.GetLocalState()
 	snapshot := monitor.Snapshot{Status: n.collectStatus(), View: localState.View, HasLease: localState.HasLease(n.runtime.Now()), IsCatchingUp: localState.Ledger.IsCatchingUp()}
 	snapshot.LacksAddress, snapshot.NotaryStopCause = n.replication.Joiner.IsWaitingForAddress(), n.notary.Recorder.GetStopCause()
+	snapshot.LacksNotary = len(n.notary.ListPresentNotaries()) == 0
 	if !localState.Self.IsPresent() || n.getDiskFailure() != nil {
 		return snapshot
 	}

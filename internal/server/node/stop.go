@@ -18,9 +18,11 @@ func (n *Node) Stop() error {
 	sealer := n.membership.GetSealer()
 	n.store.BeginStop()                                                  // The fsyncs below would otherwise compete with a queue of uploads.
 	n.checkpoints.SaveCheckpoints(n.membership.GetLocalState().Retained) // The next start may stay unconfirmed.
+	n.notary.EndLog()
 	sealer.EndVotes()
 	n.replication.Replica.Store.RefusePuts(n.runtime)
-	n.prune.EndDeletions() // The next start must find the keys of the seal.
+	n.prune.EndDeletions()    // The next start must find the keys of the seal.
+	n.notary.Reporter.Flush() // After a long absence, the head would be too late to date the last deletions.
 	// A slow read or rewrite, which getDiskFailure would report, casts no doubt on what is durable.
 	if n.store.FinishStop() != nil || n.log.GetFailure() != nil {
 		return n.SaveState()

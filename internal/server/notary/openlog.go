@@ -27,6 +27,8 @@ type openLog struct {
 	checkpointTime, changeTime time.Duration
 	// members has the present members as last recorded, in ascending order of position.
 	members []*identity.Member
+	// isEnding makes a checkpoint due, which shows until when the notary has observed the table.
+	isEnding bool
 }
 
 // canContinue reports whether the log may get a checkpoint at now. After a longer interruption than tolerance,
@@ -130,7 +132,7 @@ func (l *openLog) signIfDue(now sched.Instant, tolerance time.Duration, witnesse
 	}
 	if l.encoder.HasChanges() {
 		l.changeTime = logTime
-	} else if l.checkpointTime >= settledTime || logTime < settledTime {
+	} else if !l.isEnding && (l.checkpointTime >= settledTime || logTime < settledTime) {
 		return networklog.Update{}, false
 	}
 	for _, other := range witnessed {

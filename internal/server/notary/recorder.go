@@ -36,11 +36,14 @@ type Recorder struct {
 	cache  *Cache
 	store  networklog.Store
 
-	writeLock sched.Mutex // protects the three fields below and the changes of store; it is taken before mutex
+	writeLock sched.Mutex // protects the four fields below and the changes of store; it is taken before mutex
 	// current is nil until the first checkpoint, after a failed write, and while the logs have no space.
-	current       *openLog
-	lastStartedAt int64
-	space         logSpace
+	current *openLog
+	// lastEndedAt is the date of the last checkpoint of this process, or the start of its log if that is later.
+	lastEndedAt int64
+	space       logSpace
+	// isSuspended is set from Suspend to Resume.
+	isSuspended bool
 
 	mutex sync.Mutex // protects the fields below
 	heads map[placement.Position]receivedHead
@@ -156,8 +159,8 @@ func isRecent(signed proof.SignedHead, logStartedAt int64) bool {
 	return logStartedAt != 0 && signed.LogStartedAt >= logStartedAt-int64(maxRelayedAge)
 }
 
-// listLogs returns the node's logs, each with the size of its durable checkpoints.
-func (r *Recorder) listLogs() ([]api.PruneLogFile, error) {
+// listLogs returns the node's logs, each with the size of its durable checkpoints, and whether the last has all that the node knows.
+func (r *Recorder) listLogs() (_ []api.PruneLogFile, isCurrent bool, _ error) {
 	r.writeLock.Lock()
 	defer r.writeLock.Unlock()
 	if r.isNotary() {
@@ -165,9 +168,28 @@ func (r *Recorder) listLogs() ([]api.PruneLogFile, error) {
 			nextAt := r.current.startedAt.Add(r.current.checkpointTime + min(r.getInterval()/8, maxAuditInterval))
 			sched.Sleep(r.config.Runtime, max(0, nextAt.Sub(r.config.Runtime.Now())))
 		}
+		isCurrent = r.updateLog() && r.current != nil && r.GetStopCause() == nil
+	}
+	files, err := r.store.ListFiles()
+	return files, isCurrent, err
+}
+
+// Suspend ends the current log with a checkpoint, and starts no other before Resume. The node's logs then no longer change.
+func (r *Recorder) Suspend() {
+	r.writeLock.Lock()
+	defer r.writeLock.Unlock()
+	if r.current != nil && r.isNotary() {
+		r.current.isEnding = true
 		r.updateLog()
 	}
-	return r.store.ListFiles()
+	r.current, r.isSuspended = nil, true
+}
+
+// Resume undoes Suspend.
+func (r *Recorder) Resume() {
+	r.writeLock.Lock()
+	defer r.writeLock.Unlock()
+	r.isSuspended = false
 }
 
 // updateLog writes a checkpoint if the node has a lease and one is due. The caller holds writeLock.
@@ -175,6 +197,10 @@ func (r *Recorder) updateLog() (hasLease bool) {
 	now, tolerance := r.config.Runtime.Now(), r.config.Network.DepartureTimeout()
 	if !r.config.Membership.GetLocalState().HasLease(now) {
 		return false
+	}
+	if r.isSuspended {
+		r.discardHeads()
+		return true
 	}
 	var spaceErr error
 	if r.current == nil || !r.current.canContinue(now, tolerance) {
@@ -203,6 +229,7 @@ func (r *Recorder) updateLog() (hasLease bool) {
 		r.announceCheckpoint(update.Checkpoint)
 	}
 	r.current.size += int64(len(update.Content))
+	r.lastEndedAt = update.Checkpoint.Log.StartedAt + int64(update.Checkpoint.Time)
 	r.setStopCause(spaceErr)
 	r.cache.adoptCheckpoints([]proof.NotaryCheckpoint{update.Checkpoint})
 	return true
@@ -246,12 +273,14 @@ func (r *Recorder) signUpdate(now sched.Instant, tolerance time.Duration) (netwo
 func (r *Recorder) startLog(now sched.Instant, maxSize int64) {
 	config := r.config
 	spread, _ := findByNotary(r.cache.ListCheckpoints(), r.store.Notary)
+	previousEnd := max(r.lastEndedAt, r.space.lastEndedAt, spread.Log.StartedAt+int64(spread.Time))
+	wasRecording := r.current != nil && now.Sub(r.current.observedAt) <= config.Network.DepartureTimeout()
 	// The random part keeps two starts from one restored disk apart.
-	r.lastStartedAt = max(config.Runtime.WallTime().UnixNano(), r.lastStartedAt, r.space.lastStartedAt, spread.Log.StartedAt) +
-		1 + int64(sched.DrawInt(config.Runtime, int(time.Millisecond)))
+	r.lastEndedAt = networklog.SelectStart(config.Runtime.WallTime().UnixNano(), previousEnd, wasRecording, config.Network.DepartureTimeout()) +
+		int64(sched.DrawInt(config.Runtime, int(time.Millisecond)))
 	delegation, _ := config.GetStatements().FindDelegation(identity.RoleNotary, r.store.Notary)
 	r.current = &openLog{
-		encoder:   networklog.NewEncoder(config.Network.Authority, config.Key, delegation, r.lastStartedAt),
+		encoder:   networklog.NewEncoder(config.Network.Authority, config.Key, delegation, r.lastEndedAt),
 		startedAt: now, rotateAt: now.Add(sched.AddJitter(config.Runtime, rotationAge)),
 		maxSize: maxSize,
 	}

@@ -91,9 +91,33 @@ func (s *Service) ListPresentNotaries() []*identity.Member {
 	return s.Cache.config.listPresentNotaries()
 }
 
+// EndLog precedes a clean stop, while the node still has its lease. A slow disk delays it by at most flushTimeout.
+func (s *Service) EndLog() {
+	if !s.IsNotary() {
+		return
+	}
+	runtime := s.Cache.config.Runtime
+	done := runtime.NewSignal()
+	runtime.Go(func() {
+		s.Recorder.Suspend()
+		done.Notify()
+	})
+	done.Wait(flushTimeout)
+}
+
+// PrepareHandOver reports the node's head, suspends its Recorder, and returns its network logs.
+func (s *Service) PrepareHandOver() ([]api.PruneLogFile, error) {
+	if s.IsNotary() {
+		s.Reporter.Flush()
+	}
+	s.Recorder.Suspend()
+	return s.Recorder.store.ListFiles()
+}
+
 // PrepareAudit reports the node's head, and returns its network logs with everything that it has received so far.
 // An auditor who asks every member, and then the notaries again, so gets a head for each earlier deletion.
-func (s *Service) PrepareAudit() ([]api.PruneLogFile, error) {
+// isCurrent is false unless the node is a notary that attests now.
+func (s *Service) PrepareAudit() (_ []api.PruneLogFile, isCurrent bool, _ error) {
 	s.Reporter.Flush()
 	return s.Recorder.listLogs()
 }

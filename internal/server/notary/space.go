@@ -20,8 +20,8 @@ type logSpace struct {
 	maxAge   time.Duration
 	// listedAt has the time at which this process first saw each log.
 	listedAt map[string]sched.Instant
-	// usedBytes and lastStartedAt describe the logs as of the last call of removeExpiredLogs.
-	usedBytes, lastStartedAt int64
+	// usedBytes, lastStartedAt and lastEndedAt describe the logs as of the last call of removeExpiredLogs.
+	usedBytes, lastStartedAt, lastEndedAt int64
 }
 
 // removeExpiredLogs ignores errors, because the next call repeats its work.
@@ -33,7 +33,7 @@ func (s *logSpace) removeExpiredLogs(now sched.Instant) {
 		}
 		return 0
 	}
-	_ = s.store.RemoveExpired(retention, getMinElapsed)
+	newestDuration, _ := s.store.RemoveExpired(retention, getMinElapsed)
 	files, _ := s.store.ListFiles()
 	listedAt := map[string]sched.Instant{}
 	s.usedBytes = 0
@@ -42,7 +42,7 @@ func (s *logSpace) removeExpiredLogs(now sched.Instant) {
 		s.usedBytes, s.lastStartedAt = s.usedBytes+vfs.RoundUp(file.Size), id.StartedAt
 		listedAt[file.Name] = now.Add(-getMinElapsed(file.Name))
 	}
-	s.listedAt = listedAt
+	s.listedAt, s.lastEndedAt = listedAt, s.lastStartedAt+int64(newestDuration)
 }
 
 // getMaxLogSize returns the size at which a new log ends, or an error if it may attest nothing.

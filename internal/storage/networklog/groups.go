@@ -46,14 +46,13 @@ func (l *Log) CheckGroup(batch Batch) Finding {
 	}
 	// A pruner can keep proofs for any time, so each has to be fresh by itself.
 	oldestIndex, earliestTime := slices.Min(cited), batch.HeadTime-staleFactor*l.tolerance
-	if oldestIndex+1 < len(l.checkpoints) && l.checkpoints[oldestIndex+1].Time < earliestTime {
+	if l.isStale(oldestIndex, earliestTime) {
 		return Finding{}
 	}
 	newestTime := l.checkpoints[slices.Max(cited)].Time
 	proved := period{max(max(newestTime, earliestTime)-l.tolerance, 0), batch.HeadTime + l.tolerance}
 	if len(l.findOmitted(batch, proved).Omitted) == 0 {
-		isIneligible := func(position placement.Position) bool { return !l.members[position].mayCount(proved) }
-		return Finding{IsConfirmed: !slices.ContainsFunc(batch.Group, isIneligible)}
+		return Finding{IsConfirmed: l.mayAllCount(batch.Group, proved)}
 	}
 	// An accusation needs a member of which every prover must have known, and whose departure the notary would have seen.
 	observed := period{l.checkpoints[oldestIndex].Time - l.tolerance, l.GetLastCheckpoint().Time}
@@ -61,6 +60,18 @@ func (l *Log) CheckGroup(batch Batch) Finding {
 		return Finding{}
 	}
 	return l.findOmitted(batch, observed)
+}
+
+// isStale reports whether the checkpoint with oldestIndex was superseded before earliestTime.
+func (l *Log) isStale(oldestIndex int, earliestTime time.Duration) bool {
+	return oldestIndex+1 < len(l.checkpoints) && l.checkpoints[oldestIndex+1].Time < earliestTime
+}
+
+// mayAllCount reports whether each member of group was joining or active at some time of proved.
+func (l *Log) mayAllCount(group placement.Group, proved period) bool {
+	return !slices.ContainsFunc(group, func(position placement.Position) bool {
+		return l.members[position] == nil || !l.members[position].mayCount(proved)
+	})
 }
 
 // findCitedIndexes returns, for each of proofs that cites one, the index of its checkpoint in l.checkpoints.

@@ -99,6 +99,12 @@ func Identify(content []byte) (proof.NetworkLogID, error) {
 	return first.id, err
 }
 
+// HasValidHeader reports whether content starts with the header of a log of a notary of network.
+func HasValidHeader(content []byte, network *identity.Network) bool {
+	first, err := decodeHeader(splitEntries(content))
+	return err == nil && first.authority == network.Authority && isAppointed(network, first.id.Notary, first.delegation)
+}
+
 // walkUpdates passes each verified checkpoint to visit, with the entries since the previous one or the header.
 // It returns the size of the log up to the last of those checkpoints.
 func (h *header) walkUpdates(entries [][]byte, visit func(proof.NotaryCheckpoint, [][]byte) error) (signedSize int, _ error) {

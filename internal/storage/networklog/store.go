@@ -102,9 +102,9 @@ type Retention struct {
 	MaxBytes       int64
 }
 
-// RemoveExpired removes the expired logs. It keeps the newest. getMinElapsed returns a lower bound for the time since
+// RemoveExpired removes the expired logs. It keeps the newest, and returns its duration. getMinElapsed returns a lower bound for the time since
 // the log with a file name started, to which the logs' own durations are added. The wall clock has no effect.
-func (s Store) RemoveExpired(retention Retention, getMinElapsed func(name string) time.Duration) error {
+func (s Store) RemoveExpired(retention Retention, getMinElapsed func(name string) time.Duration) (newestDuration time.Duration, _ error) {
 	files, err := s.ListFiles()
 	var age time.Duration
 	var totalBytes int64
@@ -113,7 +113,11 @@ func (s Store) RemoveExpired(retention Retention, getMinElapsed func(name string
 		if index < len(files)-1 && age >= retention.MinAge && (age >= retention.MaxAge || totalBytes > retention.MaxBytes) {
 			err = errors.Join(err, s.removeFile(file.Name))
 		} else {
-			age = max(age+s.readDuration(file), getMinElapsed(file.Name))
+			duration := s.readDuration(file)
+			if index == len(files)-1 {
+				newestDuration = duration
+			}
+			age = max(age+duration, getMinElapsed(file.Name))
 		}
 	}
 	names, _ := s.FS.List(Directory) // ListFiles has reported the error.
@@ -122,7 +126,7 @@ func (s Store) RemoveExpired(retention Retention, getMinElapsed func(name string
 			err = errors.Join(err, s.removeFile(name))
 		}
 	}
-	return err
+	return newestDuration, err
 }
 
 func (s Store) removeFile(name string) error {

@@ -63,7 +63,7 @@ func TestRemoveExpired(t *testing.T) {
 	} {
 		store := writeLogs(t, 5)
 		usedBytes := store.Account.GetUsedBytes()
-		err := store.RemoveExpired(testCase.retention, func(string) time.Duration { return testCase.minElapsed })
+		_, err := store.RemoveExpired(testCase.retention, func(string) time.Duration { return testCase.minElapsed })
 		files, freedBlockCount := must(store.ListFiles()), int(usedBytes-store.Account.GetUsedBytes())/vfs.BlockSize
 		if err != nil || len(files) != testCase.expectedCount || freedBlockCount != 5-len(files) {
 			t.Fatalf("%+v: RemoveExpired = %v, left %d files and freed %d blocks", testCase, err, len(files), freedBlockCount)

@@ -25,11 +25,12 @@ type notarization struct {
 	// pendingLogs, each with its copies, follow window.
 	pendingLogs [][]sizedSource
 	window      []namedNetworkLog
-	pruners     map[placement.Position]*prunerSummary
-	// outlines has each log that was loaded. last is the one that ends last, and isPresent has its present members.
-	outlines  map[proof.NetworkLogID]namedOutline
-	last      *networklog.Outline
-	isPresent map[placement.Position]bool
+	// citable has the logs of window, and those of earlier windows that may be predecessors of one of them.
+	citable []*networklog.Log
+	pruners map[placement.Position]*prunerSummary
+	// outlines has each log that was loaded.
+	outlines map[proof.NetworkLogID]namedOutline
+	latest   map[identity.PublicKey]latestLog
 
 	mutex sync.Mutex // protects the fields below
 	// accusations has the reason of each batch that a log contradicts. Another log may still confirm it.
@@ -52,6 +53,7 @@ type namedNetworkLog struct {
 type sizedSource struct {
 	source
 	size int64
+	id   proof.NetworkLogID
 }
 
 // listNetworkLogs returns the copies of each network log among sources, in the order of their starts.
@@ -68,7 +70,7 @@ func (v *verification) listNetworkLogs(sources []source) (logs [][]sizedSource) 
 			v.problems.add(Problem{File: current.name, Reason: err.Error()})
 			continue
 		}
-		copies[id] = append(copies[id], sizedSource{current, min(size, networklog.MaxFileSize+1)})
+		copies[id] = append(copies[id], sizedSource{current, min(size, networklog.MaxFileSize+1), id})
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(copies), func(a, b proof.NetworkLogID) int {
 		return cmp.Or(cmp.Compare(a.StartedAt, b.StartedAt), slices.Compare(a.Notary[:], b.Notary[:]))
@@ -81,7 +83,7 @@ func (v *verification) listNetworkLogs(sources []source) (logs [][]sizedSource) 
 func newNotarization(v *verification, logs [][]sizedSource) *notarization {
 	return &notarization{
 		verification: v, pendingLogs: logs, pruners: map[placement.Position]*prunerSummary{}, outlines: map[proof.NetworkLogID]namedOutline{},
-		accusations: map[batchLocation]string{}, isForkReported: map[proof.NetworkLogID]bool{},
+		accusations: map[batchLocation]string{}, isForkReported: map[proof.NetworkLogID]bool{}, latest: map[identity.PublicKey]latestLog{},
 	}
 }
 
@@ -118,6 +120,7 @@ func (n *notarization) checkNetworkLogs(files []*fileSummary) {
 		if n.window = nil; len(n.pendingLogs) == 0 {
 			break
 		}
+		n.citable = slices.DeleteFunc(n.citable, func(log *networklog.Log) bool { return !log.MayPrecede(n.pendingLogs[0][0].id.StartedAt) })
 	}
 	n.report.NetworkLogCount = len(n.outlines)
 	for location, reason := range n.accusations {
@@ -125,7 +128,7 @@ func (n *notarization) checkNetworkLogs(files []*fileSummary) {
 			n.problems.add(location.newProblem(reason))
 		}
 	}
-	if n.last != nil && !n.isStopped() {
+	if !n.isStopped() {
 		n.checkWithholding()
 	}
 }
@@ -134,9 +137,8 @@ func (n *notarization) checkNetworkLogs(files []*fileSummary) {
 func (n *notarization) noteWindow() {
 	for _, log := range n.window {
 		n.outlines[log.ID] = namedOutline{log.Outline, log.name}
-		if n.last == nil || networklog.CompareEnds(log.Outline, n.last) > 0 {
-			n.last, n.isPresent = log.Outline, maps.Collect(log.WalkMembers())
-		}
+		n.citable = append(n.citable, log.Log)
+		n.latest[log.ID.Notary] = latestLog{log.Outline, maps.Collect(log.WalkMembers())} // The logs come in the order of their starts.
 		for position := range log.WalkMembers() {
 			if len(log.ListHeads(position)) > 0 {
 				n.getPruner(position)
@@ -211,15 +213,15 @@ func (n *notarization) comparePruner(pruner *prunerSummary) {
 	// The heads that date a batch are in its file or a later one.
 	for _, file := range slices.Backward(pruner.files) {
 		isInFile := func(count int64) bool { return file.header.deletionCount <= count && count <= file.lastCount }
-		isCited := func(log namedNetworkLog) bool { return slices.Contains(file.citedLogs, log.ID) }
-		if slices.ContainsFunc(headCounts, isInFile) || slices.ContainsFunc(window, isCited) {
+		isCited := func(log *networklog.Log) bool { return slices.Contains(file.citedLogs, log.ID) }
+		if slices.ContainsFunc(headCounts, isInFile) || slices.ContainsFunc(n.citable, isCited) {
 			c.compareFile(file)
 		}
 	}
 	for _, log := range window {
 		for _, head := range log.ListHeads(pruner.position) {
 			if !c.isFound[head.LogHead] {
-				pruner.addMissingHead(missingHead{head.DeletionCount, log.ToDate(head.Time), log.name})
+				pruner.addMissingHead(log.ID.Notary, missingHead{head.DeletionCount, log.ToDate(head.Time), log.name})
 			}
 		}
 	}
@@ -278,7 +280,7 @@ func (c *prunerComparison) checkGroup(current *batch, location batchLocation, de
 		}
 		checked.HeadTime = heads[index].Time
 		finding := log.CheckGroup(checked)
-		location.batch.isConfirmed = location.batch.isConfirmed || finding.IsConfirmed
+		location.batch.isConfirmed = location.batch.isConfirmed || finding.IsConfirmed || log.ConfirmGroupAcrossRestart(checked, c.citable)
 		if len(finding.Omitted) > 0 {
 			c.addAccusation(location, fmt.Sprintf(
 				"the provers were not the close group of key %s: the group leaves out the nearer members %s, which counted according to %s",

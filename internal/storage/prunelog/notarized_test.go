@@ -45,6 +45,8 @@ type auditFixture struct {
 	notaries []*testNotary
 	// alterSigned, if it is not nil, edits the prune log last.
 	alterSigned func(signedLog)
+	// runningNotaries, if it is not nil, is the content of RunningNotariesFile.
+	runningNotaries []byte
 }
 
 func newAuditFixture(network *identity.Network) *auditFixture {
@@ -406,6 +408,9 @@ func (f *auditFixture) writeTo(t *testing.T, directory string) string {
 		f.alterSigned(signed)
 	}
 	signed.writeTo(t, directory)
+	if f.runningNotaries != nil {
+		writeFile(t, filepath.Join(directory, RunningNotariesFile), f.runningNotaries)
+	}
 	for index, notary := range f.notaries {
 		writeFile(t, filepath.Join(directory, fmt.Sprint(index, networklog.Extension)), notary.content)
 	}
@@ -426,7 +431,9 @@ func checkSecondVerdict(t *testing.T, network *identity.Network, directory strin
 }
 
 func TestVerifyNotarizedLog(t *testing.T) {
-	for _, testCase := range slices.Concat(listGroupCases(), listJoinCases(), listHeadCases(), listExpiryCases(), listWitnessCases(), listNotaryCases()) {
+	for _, testCase := range slices.Concat(
+		listGroupCases(), listJoinCases(), listHeadCases(), listExpiryCases(), listWitnessCases(), listNotaryCases(), listRestartCases(), listCurrentLogCases(),
+	) {
 		for _, network := range []*identity.Network{testNetwork, twoRingNetwork} {
 			name, expected := fmt.Sprintf("%s rings %d", testCase.name, network.GetRingCount()), testCase.expected
 			t.Run(name, func(t *testing.T) {
@@ -456,7 +463,8 @@ func checkVerdict(t *testing.T, options VerifyOptions, directory string, expecte
 		return
 	}
 	actual := auditVerdict{VerifiedCount: report.VerifiedGroupCount, LostCount: report.LostDeletionCount}
-	if len(report.Problems) > 0 || actual != expected || errors.Is(err, ErrUnverifiedGroups) != (actual.VerifiedCount < report.DeletionCount) {
+	if len(report.Problems) > 0 || actual != expected || errors.Is(err, ErrUnverifiedGroups) !=
+		(actual.VerifiedCount < report.DeletionCount || actual.LostCount > 0 || report.NetworkLogCount == 0) {
 		t.Errorf("Verify(%+v) = %+v, %v, expected %+v", options, report, err, expected)
 	}
 }

@@ -32,7 +32,7 @@ var noticeDescriptions = map[NoticeKind]string{
 	NoticeNearerPruner:  "deletions have a pruner nearer to the key than a group member, which is correct only if it was leaving or joining",
 	NoticeRevokedProver: "deletions are in batches with a prover that the network file now lists as revoked",
 	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime",
-	NoticeLostLog:       "deletions that departed members reported to a notary are in none of the given logs",
+	NoticeLostLog:       "deletions that were reported to a notary, by members that have departed or over 25 days ago, are in none of the given logs",
 	NoticeExpiredHead:   "deletions that members reported to a notary precede their given files, which may have expired or been archived",
 	NoticeRevokedNotary: "network logs were ignored, because the network file revokes their notary",
 }

@@ -31,7 +31,7 @@ const (
 type VerifyOptions struct {
 	// Network is the trusted network file.
 	Network *identity.Network
-	// IsStrict makes a confirmed deletion with an unverified group an error.
+	// IsStrict makes it an error if a deletion is unverified, unconfirmed or lost, or if completeness cannot be checked.
 	IsStrict bool
 	// FetchRecord, if it is not nil, returns the bytes of a deleted record, from which its digest is recomputed.
 	// It is called concurrently.
@@ -39,6 +39,7 @@ type VerifyOptions struct {
 
 	// windowBytes replaces defaultWindowBytes, unless it is zero.
 	windowBytes int64
+	running     notaryList
 }
 
 // Report is the result of a verification.
@@ -55,6 +56,8 @@ type Report struct {
 	UnverifiedGroupCount   int64 `json:"unverified_group_count"`
 	ContradictedGroupCount int64 `json:"contradicted_group_count"`
 	NetworkLogCount        int   `json:"network_log_count"`
+	// IsCompletenessChecked reports that a current network log was given, without which no withheld log shows.
+	IsCompletenessChecked bool `json:"completeness_checked"`
 	// UnverifiedBatches has up to maxUnverifiedBatchCount of the batches that UnverifiedGroupCount sums.
 	UnverifiedBatches []UnverifiedBatch `json:"unverified_batches,omitempty"`
 	// LostDeletionCount is the sum over LostLogs.
@@ -68,7 +71,7 @@ type Report struct {
 	Notices []Notice `json:"notices"`
 }
 
-// LostLog counts the deletions that a departed member has reported to a notary, and that the given files lack.
+// LostLog counts the deletions that a member has reported to a notary, and that the given files lack.
 type LostLog struct {
 	Pruner        placement.Position `json:"pruner"`
 	DeletionCount int64              `json:"deletion_count"`
@@ -83,7 +86,16 @@ type UnverifiedBatch struct {
 }
 
 // ErrUnverifiedGroups is the error of a strict verification of logs that are otherwise valid.
-var ErrUnverifiedGroups = errors.New("the network logs do not verify every group")
+var ErrUnverifiedGroups = errors.New("the logs do not verify every deletion")
+
+// checkStrictly returns ErrUnverifiedGroups unless r shows that every deletion is logged and has a verified group.
+func (r *Report) checkStrictly() error {
+	if r.IsCompletenessChecked && r.UnverifiedGroupCount == 0 && r.UnconfirmedCount == 0 && r.LostDeletionCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %d of %d deletions are unverified, and further %d are unconfirmed and %d lost, with %d network logs",
+		ErrUnverifiedGroups, r.UnverifiedGroupCount, r.DeletionCount, r.UnconfirmedCount, r.LostDeletionCount, r.NetworkLogCount)
+}
 
 // verification is the state of one call of Verify. It first checks each file by itself, in parallel, and keeps only a
 // fileSummary. The chains are checked on those, and then a notarization compares the files with the network logs.
@@ -106,6 +118,9 @@ type verification struct {
 // The error is nil only if every entry is valid; it has one line per Problem. The nodes may be running.
 func Verify(ctx context.Context, paths []string, options VerifyOptions) (Report, error) {
 	sources, err := findOSSources(paths)
+	if err == nil {
+		options.running, err = readRunningNotaries(paths)
+	}
 	if err != nil {
 		return Report{}, err
 	}
@@ -165,9 +180,8 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 	if err := ctx.Err(); err != nil {
 		return v.report, err
 	}
-	if count := v.report.UnverifiedGroupCount; options.IsStrict && count > 0 && len(v.report.Problems) == 0 {
-		return v.report, fmt.Errorf("%w: %d of %d deletions are unverified, with %d network logs",
-			ErrUnverifiedGroups, count, v.report.DeletionCount, v.report.NetworkLogCount)
+	if options.IsStrict && len(v.report.Problems) == 0 {
+		return v.report, v.report.checkStrictly()
 	}
 	return v.report, v.problems.join()
 }

@@ -18,9 +18,10 @@ const recentAge = 25 * 24 * time.Hour
 type prunerSummary struct {
 	position placement.Position
 	files    []*fileSummary
-	// latestEarlier is the latest missing head up to the start of the files, and expiredCount the greatest such count.
-	latestEarlier missingHead
-	expiredCount  int64
+	// latestMissing has the latest missing head that each notary has recorded. Their clocks may differ.
+	latestMissing map[identity.PublicKey]missingHead
+	// highestEarlier is the missing head with the greatest count up to the start of the files.
+	highestEarlier missingHead
 	// lowestLater and highestLater are the other missing heads with the least and the greatest count.
 	lowestLater, highestLater missingHead
 }
@@ -40,11 +41,16 @@ func (p *prunerSummary) getCounts() (first, last int64) {
 	return p.files[0].header.deletionCount, p.files[len(p.files)-1].lastCount
 }
 
-func (p *prunerSummary) addMissingHead(head missingHead) {
+func (p *prunerSummary) addMissingHead(notary identity.PublicKey, head missingHead) {
+	if p.latestMissing == nil {
+		p.latestMissing = map[identity.PublicKey]missingHead{}
+	}
+	if head.date.After(p.latestMissing[notary].date) {
+		p.latestMissing[notary] = head
+	}
 	if first, _ := p.getCounts(); head.count <= first {
-		p.expiredCount = max(p.expiredCount, head.count)
-		if head.date.After(p.latestEarlier.date) {
-			p.latestEarlier = head
+		if head.count > p.highestEarlier.count {
+			p.highestEarlier = head
 		}
 		return
 	}
@@ -56,50 +62,64 @@ func (p *prunerSummary) addMissingHead(head missingHead) {
 	}
 }
 
-// findWithheld returns a problem if the files lack something that has neither expired before recentDate nor gone with
-// a departed member.
-func (p *prunerSummary) findWithheld(isPresent bool, recentDate time.Time) (_ Problem, isWithheld bool) {
+// findWithheld returns a problem if the member is present and its files lack something recent.
+func (p *prunerSummary) findWithheld(state networkState) (_ Problem, isWithheld bool) {
+	if !state.isPresent[p.position] {
+		return Problem{}, false
+	}
 	first, last := p.getCounts()
 	describe := func(file, format string, arguments ...any) (Problem, bool) {
 		prefix := fmt.Sprintf("node %s has removed, shortened or forked its log: ", p.position)
 		return Problem{File: file, Reason: prefix + fmt.Sprintf(format, arguments...)}, true
 	}
-	switch {
-	case p.lowestLater.count > 0 && (isPresent || p.lowestLater.count < last):
-		return describe(p.lowestLater.logName, "it reported a head with %d deletions, which is not in the given files with %d",
-			p.lowestLater.count, last)
-	case isPresent && !p.latestEarlier.date.Before(recentDate):
-		return describe(p.latestEarlier.logName, "it reported a head with %d deletions on %s, and its given files start after %d",
-			p.latestEarlier.count, p.latestEarlier.date.UTC().Format(time.DateOnly), first)
-	case isPresent && first > 0 && !p.files[0].createdAt.Before(recentDate):
+	for _, notary := range slices.SortedFunc(maps.Keys(p.latestMissing), func(a, b identity.PublicKey) int { return slices.Compare(a[:], b[:]) }) {
+		if head := p.latestMissing[notary]; state.isRecent(notary, head.date) {
+			return describe(head.logName, "it reported a head with %d deletions on %s, which is not in its given files with the counts %d to %d",
+				head.count, head.date.UTC().Format(time.DateOnly), first, last)
+		}
+	}
+	if first > 0 && !p.files[0].createdAt.Before(state.date.Add(-recentAge)) {
 		return describe(p.files[0].name, "its given files start on %s, after %d deletions, too recently for those to have expired",
 			p.files[0].createdAt.Format(time.DateOnly), first)
 	}
 	return Problem{}, false
 }
 
+// countLostDeletions returns a lower bound for the reported deletions that the files lack. After a restore from a backup,
+// the files continue with other deletions under the same counts.
+func (p *prunerSummary) countLostDeletions() int64 {
+	_, last := p.getCounts()
+	if p.lowestLater.count > 0 && p.lowestLater.count < last {
+		return p.highestLater.count - p.lowestLater.count + 1
+	}
+	return max(0, p.highestLater.count-last)
+}
+
 // checkWithholding reports the members and the notaries that withhold a log, and counts the deletions that are lost.
 func (n *notarization) checkWithholding() {
-	recentDate := n.last.GetEndDate().Add(-recentAge)
+	state, hasCurrentLog := deriveNetworkState(n.latest, n.options.running)
+	if n.report.IsCompletenessChecked = hasCurrentLog; !hasCurrentLog && n.options.running.path != "" {
+		n.problems.add(Problem{File: n.options.running.path, Reason: "the audit cannot show that no log is withheld: " +
+			"the given files have no log of an unrevoked notary that was running during the last fetch"})
+	}
 	for _, position := range slices.SortedFunc(maps.Keys(n.pruners), placement.Position.Compare) {
 		pruner := n.pruners[position]
-		if problem, isWithheld := pruner.findWithheld(n.isPresent[position], recentDate); isWithheld {
+		if problem, isWithheld := pruner.findWithheld(state); isWithheld {
 			n.problems.add(problem)
 			continue
 		}
-		n.notices.add(NoticeExpiredHead, pruner.latestEarlier.logName, 0, int(pruner.expiredCount))
-		if _, last := pruner.getCounts(); pruner.highestLater.count > last {
-			lostCount := pruner.highestLater.count - last
+		n.notices.add(NoticeExpiredHead, pruner.highestEarlier.logName, 0, int(pruner.highestEarlier.count))
+		if lostCount := pruner.countLostDeletions(); lostCount > 0 {
 			n.notices.add(NoticeLostLog, pruner.highestLater.logName, 0, int(lostCount))
 			n.report.LostLogs = append(n.report.LostLogs, LostLog{Pruner: position, DeletionCount: lostCount})
 			n.report.LostDeletionCount += lostCount
 		}
 	}
-	n.checkWitnessed(recentDate)
+	n.checkWitnessed(state)
 }
 
 // checkWitnessed reports each notary that has forked or withheld a log of which another log has a checkpoint.
-func (n *notarization) checkWitnessed(recentDate time.Time) {
+func (n *notarization) checkWitnessed(state networkState) {
 	isReported := map[placement.Position]bool{}
 	for _, witness := range slices.SortedFunc(maps.Values(n.outlines), func(a, b namedOutline) int {
 		return networklog.CompareEnds(a.Outline, b.Outline)
@@ -110,8 +130,8 @@ func (n *notarization) checkWitnessed(recentDate time.Time) {
 			if isGiven {
 				n.checkFork(log, checkpoint, witness.name)
 			}
-			isRequired := n.isPresent[witnessed.Notary] && witness.IsSettled(witnessed.Time) &&
-				!witness.ToDate(witnessed.Time).Before(recentDate) && !identity.IsNotaryRevoked(n.options.Network, checkpoint.Log.Notary)
+			isRequired := state.isPresent[witnessed.Notary] && witness.IsSettled(witnessed.Time) &&
+				state.isRecent(witness.ID.Notary, witness.ToDate(witnessed.Time)) && !identity.IsNotaryRevoked(n.options.Network, checkpoint.Log.Notary)
 			if isRequired && (!isGiven || !log.HasCheckpoint(checkpoint)) && !isReported[witnessed.Notary] {
 				isReported[witnessed.Notary] = true
 				n.problems.add(Problem{File: witness.name, Reason: fmt.Sprintf(

@@ -16,6 +16,7 @@ import (
 // This file has the steps of a scenario that are an operator's acts, and no faults.
 
 const (
+	kindCleanRestart      = "restart-cleanly"
 	operatorRetryInterval = time.Second
 	// missingKeyCount unwritten keys are read through each gateway.
 	missingKeyCount = 20

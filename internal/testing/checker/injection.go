@@ -44,7 +44,7 @@ var faultKinds = map[string]faultKind{
 	"fail-disk":       {inject: (*injection).injectFailedDisk, weight: 1, needsVolume: true},
 	"dead-device":     {inject: (*injection).injectDeadDevice, weight: 2, needsVolume: true},
 	"lose-files":      {inject: (*injection).injectFileLoss, weight: 2},
-	"restart-cleanly": {inject: (*injection).injectCleanRestart},
+	kindCleanRestart:  {inject: (*injection).injectCleanRestart},
 	"snapshot":        {inject: (*injection).injectSnapshot, addsNodes: true},
 	"expect-no-alarm": {inject: (*injection).expectNoAlarm},
 	kindUpgrade:       {inject: (*injection).injectUpgrade},

@@ -38,6 +38,11 @@ func (r *testRun) addFault(effect Effect, start, end float64, nodes ...Hash) {
 	r.Faults = append(r.Faults, Fault{Interval: getTestInterval(start, end), Certain: getTestInterval(start, end), Effect: effect, Nodes: nodes})
 }
 
+func (r *testRun) stopCleanly(start, end float64, node Hash) {
+	r.addFault(EffectStopped, start, end, node)
+	r.Faults[len(r.Faults)-1].Kind = kindCleanRestart
+}
+
 // auditGroups makes nodes[8] the notary, and the deletion unverified.
 func (r *testRun) auditGroups() *GroupAudit {
 	r.GroupAudit = &GroupAudit{End: getTestTime(100), Nodes: r.nodes, Notaries: r.nodes[8:9], VerifiedCount: 1, Unverified: []Hash{r.getAudit().Nonce}}
@@ -153,6 +158,13 @@ func TestJudge(t *testing.T) {
 		{"unverified group", func(r *testRun) { r.auditGroups() }, "P5"},
 		{"no verified group", func(r *testRun) { audit := r.auditGroups(); audit.VerifiedCount, audit.Unverified = 0, nil }, "P5"},
 		{"unverified group with a cut-off notary", func(r *testRun) { r.auditGroups(); r.addFault(EffectPartitioned, 50, 55, r.nodes[8]) }, ""},
+		{"unverified group of a stopped pruner", func(r *testRun) { r.auditGroups(); r.stopCleanly(45, 50, r.nodes[7]) }, "P5"},
+		{"unverified group with a stopped notary", func(r *testRun) { r.auditGroups(); r.stopCleanly(45, 46, r.nodes[8]) }, ""},
+		{"unverified group after a rolling restart", func(r *testRun) {
+			r.auditGroups().Notaries = r.nodes[8:10]
+			r.stopCleanly(45, 46, r.nodes[8])
+			r.stopCleanly(52, 53, r.nodes[9])
+		}, "P5"},
 		{"unverified group of a killed pruner", func(r *testRun) { r.auditGroups(); r.addFault(EffectStopped, 45, 50, r.nodes[7]) }, ""},
 
 		{"4 replicas", func(r *testRun) { r.getWrite().Replicas = r.nodes[1:5] }, "P1"},

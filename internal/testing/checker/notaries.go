@@ -122,8 +122,8 @@ func (j *judge) checkVerifiedShare(audits []*Audit) {
 	}
 }
 
-// hadReachableNotary reports whether the pruner of audit and a voting notary had no fault while a checkpoint spread to
-// the provers and the head was reported, and whether both have kept their logs.
+// hadReachableNotary reports whether, while a checkpoint spread to the provers and the head was reported, some notary was voting
+// at each moment. Those notaries and the pruner of audit must have had no fault other than a clean stop, and have kept their logs.
 func (j *judge) hadReachableNotary(audit *Audit, result *GroupAudit) bool {
 	timeout := j.header.getDepartureTimeout()
 	window := audit.getInterval().widen(timeout, 2*timeout)
@@ -134,19 +134,35 @@ func (j *judge) hadReachableNotary(audit *Audit, result *GroupAudit) bool {
 		window.End = result.End.Add(-maxSampleGap)
 	}
 	isIntact := func(node Hash, during Interval) bool {
-		return slices.Contains(result.Nodes, node) &&
-			!j.hasFault(node, during, EffectStopped, EffectPaused, EffectDegraded, EffectDiskFailed) &&
+		return slices.Contains(result.Nodes, node) && !j.hasFault(node, during, EffectPaused, EffectDegraded, EffectDiskFailed) &&
 			!slices.ContainsFunc(j.faults[node], func(fault Fault) bool {
+				isCrash := fault.Effect == EffectStopped && fault.Kind != kindCleanRestart && fault.overlaps(during)
 				// The first release kept no network log.
-				return (replacesDisk(fault.Kind) || fault.Kind == kindUpgrade) && fault.End.After(during.Start)
+				return isCrash || (replacesDisk(fault.Kind) || fault.Kind == kindUpgrade) && fault.End.After(during.Start)
 			})
 	}
-	isReachable := func(notary Hash) bool {
-		isVoting := slices.ContainsFunc(j.voting[notary], func(span Interval) bool { return span.contains(window) })
-		return isVoting && isIntact(notary, window) && !j.hasFault(notary, window, EffectFull, EffectDeparted) &&
-			!j.isSeparated(notary, audit.Pruner, func(fault Fault) bool { return fault.overlaps(window) })
+	var spans []Interval
+	for _, notary := range result.Notaries {
+		if isIntact(notary, window) && !j.hasFault(notary, window, EffectFull, EffectDeparted) &&
+			!j.isSeparated(notary, audit.Pruner, func(fault Fault) bool { return fault.overlaps(window) }) {
+			spans = append(spans, j.voting[notary]...)
+		}
 	}
-	return isIntact(audit.Pruner, Interval{audit.ChallengedAt, window.End}) && slices.ContainsFunc(result.Notaries, isReachable)
+	return isIntact(audit.Pruner, Interval{audit.ChallengedAt, window.End}) && isCoveredBy(window, spans)
+}
+
+// isCoveredBy reports whether each moment of window is in one of spans, which it sorts.
+func isCoveredBy(window Interval, spans []Interval) bool {
+	slices.SortFunc(spans, func(a, b Interval) int { return a.Start.Compare(b.Start) })
+	for _, span := range spans {
+		if span.contains(window) {
+			return true
+		}
+		if !span.Start.After(window.Start) && span.End.After(window.Start) {
+			window.Start = span.End
+		}
+	}
+	return false
 }
 
 // replacesDisk reports whether a fault of kind can give its nodes an empty or an old disk.

@@ -376,7 +376,8 @@ paths:
                   missing_count: {type: integer, description: Deletions that the member has counted and its log lacks.}
                   expected_files: {type: array, description: The files that the pruner of a kept log had when it left., items: *logFile}
                   incarnation: {type: integer, format: int64, description: The incarnation in which the pruner of a kept log left.}
-                  network_logs: {type: array, description: The network logs of a notary., items: *logFile}
+                  network_logs: {type: array, description: The network logs of a notary and those kept of notaries that have left., items: *logFile}
+                  notary_stopped: {type: boolean, description: The member has network logs of its own but does not attest now.}
                   unknown_members: {type: array, description: Present and recently evicted members that this member has and the gateway lacks., items: {type: object, properties: {position: *hex, incarnation: *count, evicted: {type: boolean}}}}
         default: *error
   /v1/prune-log/{name}:
