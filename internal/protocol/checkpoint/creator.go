@@ -21,7 +21,7 @@ const maxGatherDelay = 2 * time.Second
 
 // Replicator is the subset of replication.Service that the creation of checkpoints calls.
 type Replicator interface {
-	// HasUnfetchableKey reports whether the node knows of a record in a range that it lacks.
+	// HasUnfetchableKey reports whether the node knows of a record in a range that it lacks, and that may be saved.
 	HasUnfetchableKey(record.Range) bool
 	CompareCompleteCells(record.RangeSet)
 }

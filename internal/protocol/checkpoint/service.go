@@ -3,7 +3,7 @@
 // Creating one needs no message. Package voting has the rules, and journal/decisions/range-checkpoints.md the reasons.
 //
 // Invariants:
-//   - A key list is read while its cell is resolved, and lacks no record that it knows of there.
+//   - A key list is read while its cell is resolved, and lacks no record that the node knows of there and that may be saved.
 //   - VerifyCoverage returns a statement only if the store has every key of its list, undamaged.
 package checkpoint
 

@@ -10,6 +10,8 @@ import (
 
 // A key is unfetchable if a member lists it but no member can supply its record. It is never voted absent.
 // The set is in memory and forgets a key that nobody lists, so no comparison may complete while a saved record in it can have an intact copy.
+// So a complete comparison resolves the keys that it has found unfetchable: each was never saved, or has no intact copy left.
+// A node that had not reached their listers would have completed the cell too, so they prevent neither a checkpoint nor a seal.
 
 // MaxReportedUnfetchableCount bounds the unfetchable keys in a summary. A list of that length may be truncated.
 const MaxReportedUnfetchableCount = 32
@@ -19,12 +21,13 @@ type UnfetchableSet struct {
 	store *GatedStore
 
 	mutex sync.Mutex // protects keys
-	keys  map[record.Key]struct{}
+	// keys is true for the resolved keys.
+	keys map[record.Key]bool
 }
 
 // NewUnfetchableSet returns an empty set.
 func NewUnfetchableSet(store *GatedStore) *UnfetchableSet {
-	return &UnfetchableSet{store: store, keys: map[record.Key]struct{}{}}
+	return &UnfetchableSet{store: store, keys: map[record.Key]bool{}}
 }
 
 // CountKeys returns the size of the set.
@@ -39,10 +42,12 @@ func (s *UnfetchableSet) Update(keys record.Range, unfetched []record.Key, isExh
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, key := range unfetched {
-		s.keys[key] = struct{}{}
+		if _, found := s.keys[key]; !found {
+			s.keys[key] = false
+		}
 	}
 	slices.SortFunc(unfetched, record.Key.Compare)
-	maps.DeleteFunc(s.keys, func(key record.Key, _ struct{}) bool {
+	maps.DeleteFunc(s.keys, func(key record.Key, _ bool) bool {
 		_, isUnfetched := slices.BinarySearchFunc(unfetched, key, record.Key.Compare)
 		return isExhaustive && keys.Contains(key) && !isUnfetched || !retained.Contains(key) || s.store.Has(key)
 	})
@@ -56,15 +61,49 @@ func (s *UnfetchableSet) Contains(key record.Key) bool {
 	return found || s.store.Has(key)
 }
 
-// List returns the lowest unfetchable keys in keys, at most MaxReportedUnfetchableCount.
-func (s *UnfetchableSet) List(keys record.Range) (listed []record.Key) {
+// ResolveKeys follows the Update of a complete comparison that has found unfetched unfetchable.
+func (s *UnfetchableSet) ResolveKeys(unfetched []record.Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for key := range s.keys {
-		if keys.Contains(key) {
-			listed = append(listed, key)
+	for _, key := range unfetched {
+		if _, found := s.keys[key]; found {
+			s.keys[key] = true
 		}
 	}
+}
+
+// HasUnresolvedKey reports whether keys has an unfetchable key whose record may be saved and have an intact copy.
+func (s *UnfetchableSet) HasUnresolvedKey(keys record.Range) bool {
+	unresolved, _ := s.partitionKeys(keys)
+	return len(unresolved) > 0
+}
+
+// List returns the lowest unfetchable keys in keys, in ascending order. Only unresolved ones fill it to MaxReportedUnfetchableCount,
+// because a list of that length makes its source suspect.
+func (s *UnfetchableSet) List(keys record.Range) []record.Key {
+	unresolved, resolved := s.partitionKeys(keys)
+	if len(unresolved) >= MaxReportedUnfetchableCount {
+		return unresolved[:MaxReportedUnfetchableCount]
+	}
+	listed := append(unresolved, resolved[:min(len(resolved), MaxReportedUnfetchableCount-1-len(unresolved))]...)
 	slices.SortFunc(listed, record.Key.Compare)
-	return listed[:min(len(listed), MaxReportedUnfetchableCount)]
+	return listed
+}
+
+// partitionKeys returns the unfetchable keys in keys, in ascending order.
+func (s *UnfetchableSet) partitionKeys(keys record.Range) (unresolved, resolved []record.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, isResolved := range s.keys {
+		switch {
+		case !keys.Contains(key):
+		case isResolved:
+			resolved = append(resolved, key)
+		default:
+			unresolved = append(unresolved, key)
+		}
+	}
+	slices.SortFunc(unresolved, record.Key.Compare)
+	slices.SortFunc(resolved, record.Key.Compare)
+	return unresolved, resolved
 }

@@ -75,6 +75,12 @@ func (s *alarmSet) setAlarmLocked(kind alarmKind, text string) {
 	s.texts[kind] = text
 }
 
+func (s *alarmSet) listKeys(kind alarmKind) record.RangeSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.keys[kind])
+}
+
 func (s *alarmSet) listTexts() (texts []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

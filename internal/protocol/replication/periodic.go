@@ -140,7 +140,9 @@ func (s *comparisonService) checkCells(previous []agreement) {
 	stalled, _ := s.stalls.listStalled(localState, s.Runtime.Now()) // Each of their retries asks the whole group.
 	for cell := range localState.Ring.SplitCells(localState.Ledger.ListKeys(voting.StateComplete).Subtract(s.shortage.listKeys()).Subtract(stalled)) {
 		version := cellVersion{cell.Group.ComputeID(), s.summarizeCell(cell.Range).Fingerprint}
-		if s.isAgreed(previous, cell.Range, version.group) {
+		if len(s.unfetchable.List(cell.Range)) > 0 { // Fingerprints omit such a key, so only a comparison finds that nobody lists it any more.
+			s.requestComparison(record.RangeSet{cell.Range})
+		} else if s.isAgreed(previous, cell.Range, version.group) {
 			s.agreements.add(cell.Range, version)
 		} else if followers := localState.GetMembers(localState.Ring.ListFollowers(cell.Range.First, localState.Self.Position())); len(followers) > 0 {
 			checks[cell.Range] = &cellCheck{version: version, followers: followers}

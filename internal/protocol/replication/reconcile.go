@@ -410,6 +410,9 @@ func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	}
 	isExhaustive := c.sample == nil && verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped()
 	s.unfetchable.Update(keys, c.fetcher.unfetched, isExhaustive, s.Membership.GetLocalState().Retained)
+	if verdict.Outcome == voting.OutcomeComplete && !c.fetcher.isStopped() { // A stopped fetcher takes members as sources without their lists.
+		s.unfetchable.ResolveKeys(c.fetcher.unfetched)
+	}
 	if verdict.Outcome == voting.OutcomeFailed || c.fetcher.isDiskFailed || c.fetcher.isAbandoned.Load() {
 		return voting.OutcomeFailed
 	}

@@ -68,6 +68,9 @@ func (c *comparison) finishWithoutVerdict() voting.Outcome {
 	if c.fetcher.isDiskFailed || !c.fetcher.isRetained() {
 		return voting.OutcomeFailed
 	}
+	if !c.fetcher.isStopped() {
+		c.service.unfetchable.ResolveKeys(c.fetcher.unfetched)
+	}
 	c.updateShortage(true)
 	c.updateAlarms(voting.Verdict{}, false)
 	return voting.OutcomeComplete

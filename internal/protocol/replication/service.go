@@ -141,10 +141,13 @@ func (s *Service) GetStats() Stats {
 // ListShortKeys returns the cells in which the node may lack records because it had no space for them.
 func (s *Service) ListShortKeys() record.RangeSet { return s.comparisons.shortage.listKeys() }
 
-// HasUnfetchableKey reports whether a member has listed a record in keys that the node could not fetch.
+// HasUnfetchableKey reports whether a member has listed a record in keys that the node could not fetch, and that may be saved.
 func (s *Service) HasUnfetchableKey(keys record.Range) bool {
-	return len(s.comparisons.unfetchable.List(keys)) > 0
+	return s.comparisons.unfetchable.HasUnresolvedKey(keys)
 }
+
+// ListPossibleLossKeys returns the cells whose comparisons have raised the possible-loss alarm.
+func (s *Service) ListPossibleLossKeys() record.RangeSet { return s.alarms.listKeys(alarmPossibleLoss) }
 
 // CompareCompleteCells starts a comparison of the complete cells in keys. It never blocks.
 func (s *Service) CompareCompleteCells(keys record.RangeSet) {
