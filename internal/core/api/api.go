@@ -4,12 +4,16 @@ package api
 import (
 	"errors"
 	"iter"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
+
+// RequestTimeout bounds a read or an upload, with its receipt, and a batch of either.
+const RequestTimeout = 25 * time.Second
 
 // Errors of a Node. Every returned error wraps one of them and names the cause.
 var (

@@ -19,7 +19,7 @@ import (
 
 const (
 	// RequestTimeout bounds a read or write whose peers are slow but respond.
-	RequestTimeout = 25 * time.Second
+	RequestTimeout = api.RequestTimeout
 	// retryTimeout bounds the retries of a read or write that too few members answer.
 	retryTimeout        = 5 * time.Second
 	firstAttemptTimeout = 4 * time.Second

@@ -48,7 +48,10 @@ func (s *Writer) CheckAdmission(size int) error {
 
 // WriteRecord implements api.Node.
 func (s *Writer) WriteRecord(item record.Record) (api.WriteResult, error) {
-	deadline := s.Runtime.Now().Add(RequestTimeout)
+	return s.writeRecord(item, s.Runtime.Now().Add(RequestTimeout))
+}
+
+func (s *Writer) writeRecord(item record.Record, deadline sched.Instant) (api.WriteResult, error) {
 	receipts, err := s.forwardWrite(item, deadline)
 	if err == nil && !s.Membership.GetLocalState().Revocations.FindHolders(item.Key).IsSaved(len(receipts)) {
 		receipts, err = s.writeToGroup(item, deadline)

@@ -20,7 +20,7 @@ import (
 // A batch is one attempt with one request for each member. Whatever it leaves undone takes the path of a single record,
 // which has the retries and the errors. See journal/decisions/deposit-batches.md.
 const (
-	// batchAdmissionTimeout and batchTimeout fit into the 30 s of an api.Node beside RequestTimeout.
+	// batchAdmissionTimeout and batchTimeout count towards the RequestTimeout of the batch.
 	batchAdmissionTimeout = time.Second
 	batchTimeout          = 3500 * time.Millisecond
 )
@@ -75,7 +75,7 @@ func (writes batchedWrites) findIndex(key record.Key) int {
 
 // WriteRecords implements api.Batches.
 func (s *Writer) WriteRecords(items []record.Record) []api.WriteOutcome {
-	writes := newBatchedWrites(items)
+	deadline, writes := s.Runtime.Now().Add(RequestTimeout), newBatchedWrites(items)
 	s.attemptBatch(writes)
 	distinct, tasks := make([]api.WriteOutcome, len(writes)), sched.NewTaskGroup(s.Runtime, len(writes))
 	for index, write := range writes {
@@ -83,7 +83,7 @@ func (s *Writer) WriteRecords(items []record.Record) []api.WriteOutcome {
 			distinct[index].Result = api.WriteResult{Key: write.Key, Size: len(write.Data), Replicas: write.replicas}
 			continue
 		}
-		tasks.Go(func() { distinct[index].Result, distinct[index].Err = s.WriteRecord(write.Record) })
+		tasks.Go(func() { distinct[index].Result, distinct[index].Err = s.writeRecord(write.Record, deadline) })
 	}
 	tasks.Wait()
 	outcomes := make([]api.WriteOutcome, len(items))

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
@@ -46,14 +49,26 @@ func parseFlag(r *http.Request, name string) (bool, error) {
 	return value, nil
 }
 
-// collectUploadReceipt returns the receipt of the record key, which has just been saved.
-func (g *Gateway) collectUploadReceipt(key record.Key) (*receipt.Document, error) {
-	document, err := g.collectReceipts([]record.Key{key})
-	if err != nil {
-		return nil, err
+// collectUploadReceipt returns the receipt of the record key, which has just been saved, by deadline.
+// A collection that is late keeps its part of receiptBudget until its own timeout.
+func (g *Gateway) collectUploadReceipt(key record.Key, deadline time.Time) (*receipt.Document, error) {
+	var document receipt.Document
+	collected := make(chan error, 1)
+	go func() {
+		var err error
+		document, err = g.collectReceipts([]record.Key{key})
+		collected <- err
+	}()
+	failure := fmt.Sprintf("the request has reached its timeout of %v", api.RequestTimeout)
+	select {
+	case err := <-collected:
+		if err != nil {
+			return nil, err
+		}
+		if failure = document.Records[0].Error; failure == "" {
+			return &document, nil
+		}
+	case <-time.After(time.Until(deadline)):
 	}
-	if failure := document.Records[0].Error; failure != "" {
-		return nil, newError(schema.CodeUnavailable, "record %s is saved, but has no receipt: %s", key, failure)
-	}
-	return &document, nil
+	return nil, newError(schema.CodeUnavailable, "record %s is saved, but has no receipt: %s", key, failure)
 }

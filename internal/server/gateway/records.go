@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
@@ -66,10 +67,11 @@ func (g *Gateway) writeRecord(w http.ResponseWriter, r *http.Request) (err error
 				return err
 			}
 		}
+		deadline := time.Now().Add(api.RequestTimeout)
 		result, err := g.saveRecord(r, item)
 		response := schema.WriteResponse{WriteResult: result}
 		if err == nil && needsReceipt {
-			response.Receipt, err = g.collectUploadReceipt(item.Key)
+			response.Receipt, err = g.collectUploadReceipt(item.Key, deadline)
 		}
 		if err != nil {
 			return err
