@@ -252,6 +252,9 @@ func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
 	return n.prune.CheckCopies(keys, n.replication.Reader.ReadForCheck)
 }
 
+// ListPossibleLossKeys returns every cell of the possible-loss alarm, whose text names only one.
+func (n *Node) ListPossibleLossKeys() record.RangeSet { return n.replication.ListPossibleLossKeys() }
+
 // ListEntries implements api.Node.
 func (n *Node) ListEntries(bounds record.Range, limit int) []record.Entry {
 	return n.store.AppendEntries(nil, bounds, limit)

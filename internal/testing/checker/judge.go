@@ -41,6 +41,7 @@ func Judge(history *History, logs []PruneLog, clockSkew time.Duration) *Report {
 	j.checkExclusion()
 	j.addInventoryHoldings()
 	j.checkReads()
+	j.checkUnwrittenReads()
 	j.checkDisks()
 	j.checkReturns()
 	j.checkEvictions()

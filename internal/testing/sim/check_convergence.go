@@ -35,7 +35,7 @@ func (s *simulation) checkConvergence() {
 	if s.waitUntil(timeout+repairDelay, 300*time.Millisecond, func() bool { return s.describeDivergence() == "" }) {
 		hasDouble := slices.ContainsFunc(s.members, func(m *member) bool { return m.double != nil })
 		for _, m := range s.members {
-			m.converged.run, m.converged.incarnation = m.run, m.getIncarnation()
+			m.converged = convergedState{time: s.scheduler.Now(), run: m.run, incarnation: m.getIncarnation(), isRetired: m.isRetired}
 			if clear(m.disk.lostDuplicates); !hasDouble {
 				m.forgedKeys = nil
 			}
@@ -52,7 +52,7 @@ func (s *simulation) checkConvergence() {
 	for _, m := range s.selectMembers((*member).isServing) {
 		s.logEvent("status of %v: %+v", m, m.run.node.GetStatus())
 	}
-	s.fail(CheckConvergence, "%v after the last fault, %s", timeout, s.describeDivergence())
+	s.fail(CheckConvergence, "%v after the last fault, %s%s", timeout, s.describeDivergence(), s.describeUnexcusedAlarm())
 }
 
 func (s *simulation) checkSurplusIsGone() {
@@ -97,22 +97,6 @@ func (s *simulation) listOrphans() []*member {
 // hasBootstrapPeer reports whether the process of m was configured with the current address of other.
 func (m *member) hasBootstrapPeer(other *member) bool {
 	return slices.ContainsFunc(m.run.bootstrap, func(peer transport.Peer) bool { return slices.Contains(peer.Addresses, other.address) })
-}
-
-// revokeOnAlarm does what the possible-loss alarm asks of the operator, if more than maxLossCount members are gone for good,
-// or if those and the members that have restarted or been evicted since the last convergence could be a write quorum.
-// Old departures count towards neither, so no alarm for them alone is excused.
-func (s *simulation) revokeOnAlarm() {
-	retired := s.selectMembers(func(m *member) bool { return m.isRetired })
-	suspects := s.selectMembers(func(m *member) bool {
-		return m.run == nil || m.run != m.converged.run || m.getIncarnation() != m.converged.incarnation
-	})
-	if (len(retired) > maxLossCount || len(retired) > 0 && len(suspects) >= writeQuorum) && s.hasLossAlarm() {
-		s.useExemption(exemptRevocation)
-		s.alarmRevokedAt = s.scheduler.Now()
-		s.acceptOldLosses()
-		s.revokeMembers(retired)
-	}
 }
 
 func (s *simulation) hasLossAlarm() bool {

@@ -59,13 +59,19 @@ type member struct {
 	forgedKeys record.RangeSet
 	// receiptForgedAt has the last time at which the double forged a receipt for each key.
 	receiptForgedAt map[record.Key]time.Duration
-	// converged describes the member at the last convergence.
-	converged struct {
-		run         *nodeRun
-		incarnation uint64
-	}
+	converged       convergedState
+	// startCount is the number of processes that the member has had.
+	startCount int
 	// lastProofReceiver is the pruner to which the member last sent a proof.
 	lastProofReceiver *member
+}
+
+// convergedState describes a member at the last convergence. It is zero for one that was admitted later.
+type convergedState struct {
+	time        time.Duration
+	run         *nodeRun
+	incarnation uint64
+	isRetired   bool
 }
 
 type interval struct{ start, end time.Duration }
@@ -172,6 +178,7 @@ func (s *simulation) startNode(m *member) {
 	run := &nodeRun{process: s.scheduler.NewProcess(m.String()), catchUpStart: s.scheduler.Now(), summarySources: map[*member]bool{}}
 	run.transport = replaceableTransport{s.network.Attach(run.process, m.certificate.PublicKey, m.address), m}
 	m.run = run
+	m.startCount++
 	s.attachDisk(m)
 	config := node.Config{
 		Network: s.networkFile, Key: m.key, Certificate: m.certificate, Addresses: []string{m.address},
