@@ -1,4 +1,4 @@
-# A compaction drops the key lists that it cannot read (open)
+# A compaction drops the key lists that it cannot read
 
 - **Found by** aged simulator seed 9101581 at f9a6f465, 1 of 2,000. A model classified it, with added log lines.
 - **Symptom.** In one group, 2 members lose their disks, and 3 have 5% of their operations fail just after a snapshot, and then restart. One cell keeps a `possible_loss` alarm, and its unwritten keys get 503. No record is lost.
@@ -16,7 +16,9 @@
 | Option | Result |
 | --- | --- |
 | Fail the compaction if a list is unreadable, unless the file was truncated | Tried in a copy of the source. The seed and the script converge. But one bad sector would then block every later append. |
-| Skip the compaction after a read error and still append, up to a limit of the file's size | Not built. It has neither defect, and is the preferred fix. |
+| Skip the compaction after a read error and still append, up to a limit of the file's size | It has neither defect. |
 | Write the new checkpoints into the temporary file, so that a compaction and its append succeed together | Not built. It does not protect the cells that are not due. |
 
-It was found after the daemon was frozen for the final check, so none is applied.
+**Fix.** The second option. After an I/O error from a key list, the compaction is abandoned and the append proceeds, until the file has 4 times the size that made the compaction due. The test is now `TestCompactionKeepsUnreadKeyLists`, and `TestCompactionWaitsForAnUnreadableList` checks the limit.
+
+**Cost.** With a bad sector in a live key list, the file can reach 8 times its live size plus 128 KiB, and each append until then repeats a part of the compaction.

@@ -49,7 +49,7 @@ With that wave 4 departure timeouts old, as a diagnosis only, 15 of 500 seeds ne
 **A newcomer without support** displaced the third checkpoint in aged seed 8100693. 4 of the group had empty disks, and most leases had lapsed. Its copy had 3 claims, but a node without support saves no checkpoint, and it took the cell over all the same. The 2 remaining claims then decided nothing.
 A copy that needs checkpoints now fails until the node has support. That only delays a take-over. `TestStalledCellKeepsItsCheckpointsThroughJoins` has the case. A disk that refuses the checkpoint still does not block a join.
 
-**Transient read errors** drop checkpoints (open). In aged seed 8400069 at a6ed7d08, 3 members could not read the file once, while 4 restarted and 3 joined. A node loads it once per process.
+**Transient read errors** dropped checkpoints ([since fixed](../bugs/read-error-drops-checkpoints.md)). In aged seed 8400069 at a6ed7d08, 3 members could not read the file once, while 4 restarted and 3 joined. A node loads it once per process.
 Resuming the load at each later use did not pass a script, probably because an append for any other cell overwrites the unread rest. Appends would have to wait, for a bounded time because a bad sector lasts. That was not built. `TestKnownBugTransientReadErrorsDropCheckpoints`.
 
 | At a6ed7d08 | Needed the authority | Failed |

@@ -101,7 +101,7 @@ func (c *creator) runPass() (isFinished bool) {
 
 // saveCheckpoints reports whether it has saved all of due. The caller holds mutex.
 func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered coverageRule) (isFinished bool) {
-	if len(due) == 0 || !c.mayCreate(c.Membership.GetLocalState()) {
+	if len(due) == 0 || !c.isLoaded || !c.mayCreate(c.Membership.GetLocalState()) {
 		return len(due) == 0
 	}
 	isFinished = true

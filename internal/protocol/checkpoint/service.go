@@ -8,9 +8,11 @@
 package checkpoint
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -24,6 +26,12 @@ import (
 
 // scanPageSize bounds how long a scan holds the lock of the store's index.
 const scanPageSize = 512
+
+// A load that has a read error is repeated after loadRetryDelay, for loadTimeout. Both scale with the hour.
+const (
+	loadRetryDelay = 10 * time.Second
+	loadTimeout    = 30 * time.Minute
+)
 
 // recordIndex is the subset of the store that package checkpoint calls.
 type recordIndex interface {
@@ -53,9 +61,12 @@ type Config struct {
 type Service struct {
 	Config
 	// creator is set by Start.
-	creator  *creator
-	mutex    sched.Mutex // protects isLoaded, creator and the file of Log
+	creator *creator
+	mutex   sched.Mutex // protects the state of the load, creator and the file of Log
+	// isLoaded is false while an append would overwrite checkpoints that may still become readable.
 	isLoaded bool
+	// loadFailedAt is the time of the first load that had a read error, and nextLoadAt the earliest time of the next.
+	loadFailedAt, nextLoadAt sched.Instant
 	// isRestoring is true from the discard of the checkpoints until the first pass after the catch-up.
 	isRestoring atomic.Bool
 }
@@ -81,13 +92,32 @@ func (s *Service) IsRestoring() bool {
 // lockLog loads the log at the first call, so that a start does not wait for it.
 func (s *Service) lockLog() (unlock func()) {
 	s.mutex.Lock()
-	if !s.isLoaded {
-		s.isLoaded = true
-		if err := s.Log.Load(); err != nil {
-			s.Logger.Warn("some range checkpoints are unreadable, and will be created again", "error", err)
-		}
+	if !s.isLoaded && s.Runtime.Now() >= s.nextLoadAt {
+		s.loadLog()
 	}
 	return s.mutex.Unlock
+}
+
+// loadLog resumes the load, and gives up on the rest of the file once read errors have lasted for loadTimeout. The caller holds mutex.
+func (s *Service) loadLog() {
+	err := s.Log.Load()
+	if s.creator != nil {
+		s.creator.verified = nil // The checkpoints of this load are unverified.
+	}
+	now := s.Runtime.Now()
+	if errors.Is(err, checkpointlog.ErrReadFailed) {
+		if s.loadFailedAt == 0 {
+			s.Logger.Warn("cannot read the range checkpoints, and will retry", "error", err)
+			s.loadFailedAt = now
+		}
+		if now.Sub(s.loadFailedAt) < s.Network.Scale(loadTimeout) {
+			s.nextLoadAt = now.Add(s.Network.Scale(loadRetryDelay))
+			return
+		}
+	}
+	if s.isLoaded = true; err != nil {
+		s.Logger.Warn("some range checkpoints are unreadable, and will be created again", "error", err)
+	}
 }
 
 // scanKeys returns the ascending keys of the undamaged records in bounds, and whether there is a damaged one.

@@ -15,6 +15,9 @@ import (
 // minGarbageBytes is the obsolete data below which the file is not compacted.
 const minGarbageBytes = 32 << 10
 
+// maxDeferredGrowth is the factor by which the file may exceed the size for a compaction while a key list gives read errors. A bad sector lasts.
+const maxDeferredGrowth = 4
+
 // Append durably adds checkpoints, which replace the earlier ones of their ranges, as overlayEntries says. It may iterate several times,
 // and may drop the checkpoints outside retained. After an error or a crash the log has all of checkpoints or none.
 func (l *Log) Append(checkpoints iter.Seq[Checkpoint], retained record.RangeSet) error {
@@ -43,6 +46,7 @@ func (l *Log) Append(checkpoints iter.Seq[Checkpoint], retained record.RangeSet)
 }
 
 // compact rewrites the file if over half of it is obsolete, or if it has been removed or truncated.
+// Up to maxDeferredGrowth, it keeps a file with a key list that gives a read error, because the rewrite would drop that list.
 func (l *Log) compact(retained record.RangeSet) error {
 	var kept []entry
 	var keptBytes int64
@@ -55,13 +59,19 @@ func (l *Log) compact(retained record.RangeSet) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if info.Size >= l.end && l.end <= 2*keptBytes+minGarbageBytes {
+	isWhole, maxBytes := info.Size >= l.end, 2*keptBytes+minGarbageBytes
+	if isWhole && l.end <= maxBytes {
 		return nil
 	}
+	mayDefer := isWhole && l.end <= maxDeferredGrowth*maxBytes
 	var chargedBytes int64
 	written, err := l.writeBatch(temporaryName, 0, &chargedBytes, func(writer *batchWriter) error {
 		for _, known := range kept {
-			if err := writer.add(known, l.tryReadList(&known)); err != nil {
+			list, err := l.readList(&known)
+			if mayDefer && errors.Is(err, ErrReadFailed) {
+				return err
+			}
+			if err := writer.add(known, list); err != nil {
 				return err
 			}
 		}
@@ -72,6 +82,9 @@ func (l *Log) compact(retained record.RangeSet) error {
 	}
 	if err != nil {
 		l.account.Release(chargedBytes)
+		if errors.Is(err, ErrReadFailed) {
+			err = nil
+		}
 		return errors.Join(err, l.fs.Remove(temporaryName))
 	}
 	l.account.Release(l.chargedBytes)

@@ -56,7 +56,7 @@ func (e *entry) estimateBytes() int64 {
 func (e *entry) readList(file io.ReaderAt) ([]byte, error) {
 	list := make([]byte, e.ListBytes)
 	if _, err := io.ReadFull(io.NewSectionReader(file, e.ListOffset, e.ListBytes), list); err != nil {
-		return nil, fmt.Errorf("read the key list at offset %d: %w", e.ListOffset, err)
+		return nil, fmt.Errorf("read the key list at offset %d: %w", e.ListOffset, wrapReadError(err))
 	}
 	if sha256.Sum256(list) != e.Fingerprint {
 		return nil, fmt.Errorf("the key list at offset %d does not match its fingerprint", e.ListOffset)
@@ -86,7 +86,7 @@ func decodeKeys(list []byte, bounds record.Range) (keys []record.Key) {
 func readBatch(file io.ReaderAt, authority identity.PublicKey, offset, size int64) (entries []entry, end int64, err error) {
 	var header batchHeader
 	if err := binary.Read(io.NewSectionReader(file, offset, batchHeaderSize), binary.BigEndian, &header); err != nil {
-		return nil, 0, fmt.Errorf("read the header: %w", err)
+		return nil, 0, fmt.Errorf("read the header: %w", wrapReadError(err))
 	}
 	if header.Version != formatVersion {
 		return nil, 0, fmt.Errorf("format version is %d, expected %d", header.Version, formatVersion)
@@ -97,7 +97,7 @@ func readBatch(file io.ReaderAt, authority identity.PublicKey, offset, size int6
 	}
 	index, indexOffset := make([]byte, indexBytes), offset+batchHeaderSize+header.ListBytes
 	if _, err := io.ReadFull(io.NewSectionReader(file, indexOffset, indexBytes), index); err != nil {
-		return nil, 0, fmt.Errorf("read the index: %w", err)
+		return nil, 0, fmt.Errorf("read the index: %w", wrapReadError(err))
 	}
 	if computeChecksum(authority, index) != header.Checksum {
 		return nil, 0, fmt.Errorf("the index at offset %d is damaged, or is from another network", indexOffset)

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"slices"
@@ -25,6 +26,17 @@ import (
 const FileName = "checkpoints"
 
 const temporaryName = FileName + ".tmp"
+
+// ErrReadFailed marks an I/O error, which may pass, as opposed to damaged or missing content.
+var ErrReadFailed = errors.New("I/O error")
+
+// wrapReadError adds ErrReadFailed to err, unless that is nil or says that the content is missing.
+func wrapReadError(err error) error {
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrReadFailed, err)
+}
 
 // Checkpoint is a statement and its key list.
 type Checkpoint struct {
@@ -58,18 +70,19 @@ func New(fileSystem vfs.FS, account *quota.Account, authority identity.PublicKey
 }
 
 // Load reads the indexes of the file. After an error the log is usable, and has the batches before the first invalid one.
+// After ErrReadFailed another call resumes there, provided that no Append has overwritten the rest.
 func (l *Log) Load() (err error) {
 	_ = l.removeFile(temporaryName) // The next compaction replaces it otherwise.
 	file, err := l.fs.Open(FileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
-		return err
+		return wrapReadError(err)
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return wrapReadError(err)
 	}
 	l.chargedBytes = info.AllocatedBytes
 	for l.end < info.Size {
@@ -156,7 +169,7 @@ func (l *Log) HasLists(keys record.Range) bool {
 // listStored, which returns ascending keys, if that gives its fingerprint.
 func (l *Log) ReadCheckpoints(keys record.Range, listStored func(record.Range) []record.Key) (checkpoints []Checkpoint) {
 	for part, saved := range l.walkParts(keys) {
-		list := l.tryReadList(saved)
+		list, _ := l.readList(saved)
 		if list == nil {
 			list = encodeKeys(listStored(saved.Coverage.Keys))
 			if sha256.Sum256(list) != saved.Fingerprint {
@@ -168,16 +181,15 @@ func (l *Log) ReadCheckpoints(keys record.Range, listStored func(record.Range) [
 	return checkpoints
 }
 
-// tryReadList returns nil if saved has no list, or if that is unreadable or damaged.
-func (l *Log) tryReadList(saved *entry) []byte {
+// readList returns nil if saved has no list, and with an error if that is unreadable or damaged.
+func (l *Log) readList(saved *entry) ([]byte, error) {
 	if !saved.hasList() {
-		return nil
+		return nil, nil
 	}
 	file, err := l.fs.Open(FileName)
 	if err != nil {
-		return nil
+		return nil, wrapReadError(err)
 	}
-	list, _ := saved.readList(file)
-	_ = file.Close() // Nothing was written.
-	return list
+	defer func() { _ = file.Close() }() // Nothing was written.
+	return saved.readList(file)
 }

@@ -9,6 +9,7 @@ func TestAlarmIsExcusedOnlyByFaultyHoldersOfItsCell(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", 2*guardMemberCount, func(f *guardFixture) {
 		destroyed, restarted := f.destroyNearestDuringRestarts(groupSize - 1)
+		f.removeFilters()
 		f.expectLossAlarm("after the restarts", 4*f.networkFile.DepartureTimeout(), true)
 		for _, m := range f.nearest[len(f.nearest)-maxLossCount-1:] {
 			f.destroyMember(m)

@@ -60,10 +60,11 @@ func TestFailedAppendAfterACompactionKeepsCheckpoints(t *testing.T) {
 	})
 }
 
-// A compaction keeps only the fingerprint of a key list that it cannot read, and the next record in that cell invalidates the checkpoint.
-func TestKnownBugCompactionDropsUnreadKeyLists(t *testing.T) {
+// A compaction could keep only the fingerprint of a key list that it cannot read, and the next record in that cell would invalidate the checkpoint.
+func TestCompactionKeepsUnreadKeyLists(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "compaction-drops-key-lists", groupSize, func(f *guardFixture) error {
-		return f.restartAfterFailedCompaction(memfs.OperationRead, memfs.OperationWrite)
+	runGuardTest(t, "read and write errors", groupSize, func(f *guardFixture) {
+		err := f.restartAfterFailedCompaction(memfs.OperationRead, memfs.OperationWrite)
+		f.require(err == nil, "%v", err)
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/storage/checkpointlog"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -100,25 +99,6 @@ func TestKnownBugLostCheckpointsAfterAnOldEviction(t *testing.T) {
 			m.removeCheckpoints()
 		}
 		f.restartAndSettle(f.nearest...)
-		return f.describeUndecidedRead(destroyed)
-	})
-}
-
-// A node reads its checkpoints once, and its next append overwrites those that it could not read.
-func TestKnownBugTransientReadErrorsDropCheckpoints(t *testing.T) {
-	t.Parallel()
-	runKnownBug(t, "lost-checkpoints", 20, func(f *guardFixture) error {
-		destroyed := f.evictAndCheckpoint()
-		f.writeRandomRecords(60, 100) // An empty store counts as a loss.
-		for _, m := range f.nearest {
-			isCheckpointFile := false
-			m.disk.trigger = func(_ memfs.Operation, name string) { isCheckpointFile = name == checkpointlog.FileName }
-			m.disk.isFailing = func(operation memfs.Operation) bool { return isCheckpointFile && operation == memfs.OperationRead }
-		}
-		f.restartAndSettle(f.nearest...)
-		for _, m := range f.nearest {
-			m.disk.trigger, m.disk.isFailing = nil, nil
-		}
 		return f.describeUndecidedRead(destroyed)
 	})
 }
