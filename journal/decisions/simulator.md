@@ -192,7 +192,8 @@ The ceilings do not apply with `-sim.fault`. A **forged claim** is a receipt, ab
 | `convergence` | A key that the node lists as damaged, if its record was never saved and no disk has it intact | Nobody can supply it, and P4 forbids its deletion. | 0.02% |
 | `convergence` | Up to 2 minutes, where 30 scaled minutes are less | Request timeouts do not scale. | 0.1% |
 | `convergence` | A new bootstrap peer for a newcomer from which no chain of records and addresses leads to a voting member | Only its operator can supply one. | 0.02% |
-| `convergence` | A revocation of the members that are gone for good, after a possible-loss alarm, if they are 3 or more, or 5 with those that have restarted or been evicted | The alarm asks the operator for it. | 3.7% |
+| `convergence` | A revocation of the members that are gone for good, after a possible-loss alarm, if they are 3 or more, or 5 with those that have restarted or been evicted. Since [K106](../bugs/k106-exemptions-name-their-holders.md), each alarmed cell must also have 5 faulty holders. | The alarm asks the operator for it. | 3.7% |
+| `convergence` | That some of those 5 departed in an earlier round | An open bug: `TestKnownBugOneOutdatedListRevivesResolvedLeavers` | 0.2% |
 | `convergence` | In that case also an accepted loss of the old departures of an aged network, if an alarm names them | The same | 4.5% |
 
 A seed takes about 0.3 CPU seconds on one ring and [2.5 on 32](simulator-speed.md).

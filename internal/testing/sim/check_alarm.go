@@ -12,17 +12,20 @@ import (
 
 // alarmedCell is a cell for which a serving member reports a possible loss.
 type alarmedCell struct {
-	keys          record.Range
-	faultyHolders []*member
+	keys record.Range
+	// faultyHolders has those with a fault since the last convergence, and earlierHolders those that had departed by then.
+	faultyHolders, earlierHolders []*member
 }
 
 // String returns the first bytes of the cell's bounds, and its faulty holders.
 func (c alarmedCell) String() string {
-	return fmt.Sprintf("cell %.8s-%.8s with the faulty holders %v", c.keys.First, c.keys.Last, c.faultyHolders)
+	return fmt.Sprintf("cell %.8s-%.8s with the faulty holders %v, and %v that departed earlier", c.keys.First, c.keys.Last, c.faultyHolders, c.earlierHolders)
 }
 
 // isExcused reports whether the faulty holders could have been the write quorum of a record.
-func (c alarmedCell) isExcused() bool { return len(c.faultyHolders) >= writeQuorum }
+func (c alarmedCell) isExcused() bool {
+	return len(c.faultyHolders) > 0 && len(c.faultyHolders)+len(c.earlierHolders) >= writeQuorum
+}
 
 // revokeOnAlarm does what the possible-loss alarm asks of the operator, if every alarmed cell is excused. In addition, more than maxLossCount
 // members must be gone for good, or one with a write quorum of members that have started or been evicted since the last convergence.
@@ -38,6 +41,9 @@ func (s *simulation) revokeOnAlarm() {
 	}
 	s.logEvent("excused alarms: %v", cells)
 	s.useExemption(exemptRevocation)
+	if slices.ContainsFunc(cells, func(cell alarmedCell) bool { return len(cell.faultyHolders) < writeQuorum }) {
+		s.useExemption(exemptEarlierHolders)
+	}
 	s.alarmRevokedAt = s.scheduler.Now()
 	s.acceptOldLosses()
 	s.revokeMembers(retired)
@@ -68,33 +74,32 @@ func (s *simulation) listAlarmedCells() (cells []alarmedCell) {
 	}
 	for cell := range placement.NewRings(s.networkFile.GetRingCount(), holders).SplitCells(record.RangeSet{record.FullRange}) {
 		if alarmed.Overlaps(cell.Range) {
-			cells = append(cells, alarmedCell{cell.Range, s.listFaultyHolders(cell.Range)})
+			cells = append(cells, s.findFaultyHolders(cell.Range))
 		}
 	}
 	return cells
 }
 
-// listFaultyHolders returns the faulty members that may have been in a group of keys since the last convergence.
-// From each bound, that search ends at the groupSize-th member that has been active throughout.
-func (s *simulation) listFaultyHolders(keys record.Range) (faulty []*member) {
+// findFaultyHolders searches the members that may have been in a group of keys. From each bound, it ends at the groupSize-th member
+// that has been active since the last convergence.
+func (s *simulation) findFaultyHolders(keys record.Range) alarmedCell {
+	ringIndex, isHolder := placement.FindRingIndex(keys.First, s.networkFile.GetRingCount()), map[*member]bool{}
 	candidates := s.selectMembers(func(m *member) bool {
-		return !m.converged.isRetired && (m.certificate.RingPrefixes == "" || m.certificate.RingPrefixes.HasRing(placement.FindRingIndex(keys.First, s.networkFile.GetRingCount())))
+		return m.certificate.RingPrefixes == "" || m.certificate.RingPrefixes.HasRing(ringIndex)
 	})
 	for _, key := range []record.Key{keys.First, keys.Last} {
-		activeCount := 0
-		for _, m := range s.listNearest(key, candidates) {
-			if m.isFaulty() && !slices.Contains(faulty, m) {
-				faulty = append(faulty, m)
-			}
-			if m.isStaying() && m.converged.run != nil && m.getIncarnation() == m.converged.incarnation {
+		for nearest, activeCount := s.listNearest(key, candidates), 0; len(nearest) > 0 && activeCount < groupSize; nearest = nearest[1:] {
+			m := nearest[0]
+			if isHolder[m] = true; m.isStaying() && m.converged.run != nil && m.getIncarnation() == m.converged.incarnation {
 				activeCount++
-			}
-			if activeCount == groupSize {
-				break
 			}
 		}
 	}
-	return faulty
+	return alarmedCell{
+		keys:           keys,
+		faultyHolders:  s.selectMembers(func(m *member) bool { return isHolder[m] && !m.converged.isRetired && m.isFaulty() }),
+		earlierHolders: s.selectMembers(func(m *member) bool { return isHolder[m] && m.converged.isRetired }),
+	}
 }
 
 // isFaulty reports whether m has departed, restarted, been evicted or lost a copy since the last convergence. A first start is no fault.

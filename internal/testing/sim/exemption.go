@@ -12,6 +12,7 @@ const (
 	exemptUnscaledDelay   exemption = "exemption: convergence after 30 scaled minutes"
 	exemptOrphanRestart   exemption = "exemption: new bootstrap peer for an orphan"
 	exemptRevocation      exemption = "exemption: revocation after an alarm"
+	exemptEarlierHolders  exemption = "exemption: alarm that counts the departures of an earlier round"
 	exemptOldLoss         exemption = "exemption: accepted loss of old departures"
 	exemptLostDuplicate   exemption = "exemption: discard of a copy whose duplicate a fault has just destroyed"
 	exemptIrreparableCopy exemption = "exemption: damaged last copy of a failed write"
@@ -26,6 +27,7 @@ var maxExemptionRates = map[exemption]float64{
 	exemptUnscaledDelay:   0.001,
 	exemptOrphanRestart:   0.0002,
 	exemptRevocation:      0.037,
+	exemptEarlierHolders:  0.002, // A part of exemptRevocation. TestKnownBugOneOutdatedListRevivesResolvedLeavers shows the bug.
 	exemptOldLoss:         0.045,
 	exemptLostDuplicate:   0.0002,
 	exemptIrreparableCopy: 0.0002,
