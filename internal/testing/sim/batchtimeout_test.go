@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/server/node"
 )
 
 // requireTimeout requires that call, in the process of entry, fails when api.RequestTimeout ends.
@@ -21,7 +23,14 @@ func (f *guardFixture) requireTimeout(entry *member, call func() error) {
 func TestBatchWriteEndsWithinTheRequestTimeout(t *testing.T) {
 	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
-		s.startNetworkAt(placement.SpreadPositions(groupSize), time.Hour)
+		s.startRound()
+		s.drawSettings()
+		s.networkFile.Hour, s.tuning = identity.Duration(time.Hour), node.Tuning{}
+		for _, position := range placement.SpreadPositions(groupSize) {
+			s.impair(s.admitMember(position))
+		}
+		s.startFounders()
+		s.checkConvergence()
 		f, entry := &guardFixture{simulation: s}, s.members[groupSize-1]
 		for _, m := range s.members[:maxDownCount+1] {
 			m.disk.hungUntil = s.scheduler.Now() + time.Minute

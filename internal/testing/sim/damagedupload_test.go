@@ -55,7 +55,8 @@ func TestDamagedFailedUploadRaisesNoAlarm(t *testing.T) {
 			}
 		},
 	} {
-		for _, counts := range []struct{ recordCount, holderCount int }{{1, 1}, {1, 2}, {replica.MaxReportedUnfetchableCount + 1, 1}} {
+		// An eviction can split the cell in two.
+		for _, counts := range []struct{ recordCount, holderCount int }{{1, 1}, {1, 2}, {2 * replica.MaxReportedUnfetchableCount, 1}} {
 			runGuardTest(t, fmt.Sprintf("%s, %d records on %d members", name, counts.recordCount, counts.holderCount), guardMemberCount, func(f *guardFixture) {
 				f.damageFailedUploads(counts.recordCount, f.nearest[:counts.holderCount]...)
 				script(f, f.nearest[counts.holderCount])
