@@ -1,1 +1,17 @@
-# K106
+# K106: exemptions could hide a false alarm
+
+- **Found by** a review of the source, by a model that did not write the code.
+- **Symptom.** The simulator excused any loss alarm after 3 departures, or 1 with 4 restarts, anywhere in the network. The checker accepted any 503 for an unwritten key. Only 4 seeds in CI had over 200 members.
+- **Fix, simulator.** The earlier conditions remain. In addition, every alarmed cell of every node needs 5 faulty holders, which the log and the failure name. Faulty means departed, restarted, evicted, or with a destroyed copy. A first start is no fault. No ceiling rose.
+- **Fix, checker.** P2 now requires 404 for an unwritten key, unless faults of that key's holders [excuse](../../docs/promises.md) the failure. The report counts the judged reads.
+- **Tests.** `TestAlarmIsExcusedOnlyByFaultyHoldersOfItsCell` and `TestUnavailableUnwrittenKeyNeedsFaultyHolders`.
+
+## The bug that this showed (open)
+
+One of 1,500 seeds had a lasting alarm with only 2 faulty holders. A displaced member still named 7 leavers of the previous round as former holders, although the group had resolved them. The possible holders are the union of all sources' lists, so one more loss made a faulty quorum, once lapsed leases and joins had left fewer than 3 complete members. No record is lost.
+
+`TestKnownBugOneOutdatedListRevivesResolvedLeavers` shows it, and `TestResolvedLeaversAreNoFaultyHolders` is its control. No fix was tried: one must let a source's completed comparison overrule another's list, which changes the proof of a 404. Such seeds count towards an exemption of their own, within the former one, with a ceiling of 0.2%.
+
+## Not changed
+
+The ceilings do not apply with `-sim.fault`. An aged seed accepts the loss in all keys, once every alarmed cell is excused. The simulator judges no read through a member that joined during the round.
