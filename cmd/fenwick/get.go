@@ -20,7 +20,7 @@ func newGetCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addGatewayFlags(command)
-	outputPath := command.Flags().StringP("output", "o", "-", "write to `FILE` instead of stdout; a file with other content is not replaced")
+	outputPath := command.Flags().StringP("output", "o", "-", "write to `FILE` instead of stdout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, err := client.ParseKey(strings.TrimSpace(arguments[0]))
 		if err != nil {
@@ -35,10 +35,7 @@ func newGetCommand() *cobra.Command {
 			return err
 		}
 		if *outputPath != "-" {
-			return outputfile.Replace(*outputPath, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), func(existing io.Reader) bool {
-				content, err := io.ReadAll(io.LimitReader(existing, int64(len(data))+1))
-				return err == nil && bytes.Equal(content, data)
-			})
+			return outputfile.Replace(*outputPath, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), func(io.Reader) bool { return true })
 		}
 		_, err = command.OutOrStdout().Write(data)
 		return err

@@ -20,3 +20,7 @@ The page does not decide who signed a receipt: its own gateway could tell it any
 **Cost.** A file of more than 64 parts (16 MB) needs "Check every part" to become green. A deposit takes one more request.
 
 **Tests.** `TestDepositPageIsGreenOnlyForWhatItHasChecked`, `TestDepositPageOffersAWayOnAfterEachFailure` and `TestQuotaReportsTheRemainingBytes`.
+
+## Found in the fix
+
+A tester, a model that did not write the code, found the page green for a damaged countersignature and for certificates without keys, and "no such file" for a saved file whose name is not UTF-8. The page now verifies countersignatures, requires the keys, and shows the directory of such a file. `TestDepositPageIsGreenOnlyForWhatItHasChecked` has the three cases.

@@ -30,3 +30,7 @@ A receipt needs one reachable notary of the new release. With all three down, `p
 The format only gained fields, and the earlier release verifies the new receipts.
 
 **Tests.** `TestCountersignaturesDecideWhetherAReceiptIsNotarized`, `TestNotaryCountersignsOnlyAWriteQuorumOfTheGroup`, `TestReceiptNeedsOneNotaryAndAWriteNone` and `TestReceiptWithoutANotaryIsReportedAsSuch`.
+
+## Found in the fix
+
+A tester, a model that did not write the code, found that a receipt had only the nearest notary's countersignature: the wait for the others was bounded by the first reply, which can be a local call. One revocation then ended the receipt's notarization. The others now get at least 1 s, unless they have stalled. `TestReceiptNeedsOneNotaryAndAWriteNone` delays two of them.

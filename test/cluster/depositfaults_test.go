@@ -69,6 +69,8 @@ func TestDepositPageIsGreenOnlyForWhatItHasChecked(t *testing.T) {
 	for caseName, damaged := range map[string][]byte{
 		"truncated":     receipt[:600],
 		"other-size":    bytes.Replace(receipt, []byte(`"size":1,`), []byte(`"size":2,`), 1),
+		"other-signers": bytes.Replace(receipt, []byte(`"group_signers":`), []byte(`"group_signers":0,"other":`), 1),
+		"missing-keys":  bytes.ReplaceAll(receipt, []byte(`"public_key":`), []byte(`"other":`)),
 		"missing-block": bytes.Replace(receipt, []byte(`"block":`), []byte(`"other":`), 1),
 	} {
 		path := filepath.Join(t.TempDir(), caseName)
@@ -77,6 +79,12 @@ func TestDepositPageIsGreenOnlyForWhatItHasChecked(t *testing.T) {
 		b.runSteps(chromedp.SetUploadFiles("#receipt-file", []string{path}))
 		b.waitForPage("receipt-"+caseName, "not a valid receipt")
 		b.waitForValue(`document.getElementById("result").hidden`, "true")
+	}
+
+	if latin1Input := t.TempDir(); os.WriteFile(filepath.Join(latin1Input, "caf\xe9"), content, 0o644) == nil { // APFS refuses that name.
+		b.openPage(gateway + "/deposit")
+		b.fillField("reference", runCommand(t, "import", "--gateway", gateway, latin1Input))
+		b.expectVerdict("latin-1-name", "good")
 	}
 
 	withheldKey := record.ComputeKey([]byte("7"))

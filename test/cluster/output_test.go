@@ -58,21 +58,17 @@ func TestExportQuotesStoredNames(t *testing.T) {
 func TestFailedGetKeepsOutputFile(t *testing.T) {
 	node, path := fakenode.New(), filepath.Join(t.TempDir(), "output")
 	key := node.Store(make([]byte, 1<<20), groupSize)
-	url := startFakeGateway(t, node)
-	requireNoError(t, os.WriteFile(path, nil, 0o600))
-	output, err := exec.Command("sh", "-c", `ulimit -f 8 && exec "$@"`, "sh", binaryPath, "get", "--gateway", url, key.String(), "-o", path).CombinedOutput()
+	requireNoError(t, os.WriteFile(path, []byte("previous"), 0o600))
+	output, err := exec.Command("sh", "-c", `ulimit -f 8 && exec "$@"`, "sh", binaryPath, "get", "--gateway", startFakeGateway(t, node), key.String(), "-o", path).CombinedOutput()
 	if err == nil || !bytes.Contains(output, []byte("file too large")) {
 		t.Fatalf("get returned %v with %q, expected it to exceed the file size limit", err, output)
 	}
-	if actual, err := os.ReadFile(path); err != nil || len(actual) > 0 {
-		t.Errorf("the file has %d bytes and error %v, expected it to be empty as before", len(actual), err)
-	}
-	for range 2 { // The second run finds the record's own bytes.
-		runCommand(t, "get", "--gateway", url, key.String(), "-o", path)
-	}
-	requireFailure(t, "is not replaced", "get", "--gateway", url, node.Store([]byte("other"), groupSize).String(), "-o", path)
-	if actual, err := os.ReadFile(path); err != nil || record.ComputeKey(actual) != key {
+	if actual, err := os.ReadFile(path); err != nil || string(actual) != "previous" {
 		t.Errorf("the file has %d bytes and error %v, expected its previous content", len(actual), err)
+	}
+	runCommand(t, "get", "--gateway", startFakeGateway(t, node), key.String(), "-o", path)
+	if actual, err := os.ReadFile(path); err != nil || record.ComputeKey(actual) != key {
+		t.Errorf("the file has %d bytes and error %v, expected the record", len(actual), err)
 	}
 }
 

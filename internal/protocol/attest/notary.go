@@ -20,6 +20,8 @@ import (
 const (
 	// notaryTimeout bounds all requests to notaries of one collection.
 	notaryTimeout = 3 * time.Second
+	// minSpareNotaryTimeout covers the handshake with a distant notary, although the first reply may be the node's own.
+	minSpareNotaryTimeout = time.Second
 	// maxNotaryRoundCount rounds give a notary's view the time to converge, and a stalled one the time to recover.
 	maxNotaryRoundCount = 4
 )
@@ -110,7 +112,7 @@ func (c *Collector) askNotaries(notaries []*identity.Member, records []claimedRe
 		}
 		describe(reply.Peer, c.addCountersignatures(records, reply))
 		if !isComplete && !slices.ContainsFunc(records, func(current claimedRecord) bool { return !current.isNotarized() }) {
-			deadline, isComplete = c.limitSpareWait(startedAt, deadline), true
+			deadline, isComplete = max(c.limitSpareWait(startedAt, deadline), min(startedAt.Add(minSpareNotaryTimeout), deadline)), true
 		}
 	}
 }

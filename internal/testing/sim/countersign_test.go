@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
@@ -67,6 +68,12 @@ func TestReceiptNeedsOneNotaryAndAWriteNone(t *testing.T) {
 		f.addFilter(wire.MethodCountersign, func(*simnet.Packet, *member, *member) { requestCount++ })
 		f.callThrough(entry, f.writeRecord, f.createRecord())
 		f.require(requestCount == 0, "a write has sent %d packets to or from notaries", requestCount)
+		expectNotaryCount(3)
+		f.addFilter(wire.MethodCountersign, func(packet *simnet.Packet, sender, _ *member) {
+			if packet.Request != nil && sender != f.members[0] {
+				packet.Delay += 300 * time.Millisecond
+			}
+		})
 		expectNotaryCount(3)
 		f.dropRequests(wire.MethodCountersign, func(_, receiver *member) bool { return receiver != f.members[0] })
 		expectNotaryCount(1)

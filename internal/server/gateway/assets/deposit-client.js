@@ -186,7 +186,8 @@ export async function describeDeposit(session, reference) {
   if (block.codec === rawCodec) return { block, url, name };
   const node = await readNode(session, block);
   if (!node.isDirectory) return { block, url, name, byteCount: node.fileBytes };
-  if (node.links.length === 1 && !node.isSharded) {
+  // A name that is not UTF-8 is decoded with U+FFFD, and so no longer resolves.
+  if (node.links.length === 1 && !node.isSharded && !node.links[0].name.includes("\uFFFD")) {
     const [link] = node.links, child = link.codec === rawCodec ? { fileBytes: link.totalBytes } : await readNode(session, link);
     if (!child.isDirectory) {
       const file = { root: reference.root, names: [...reference.names, link.name] };

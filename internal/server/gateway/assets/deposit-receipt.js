@@ -4,6 +4,7 @@ import { decodeNode, findReference, formatHex, InvalidBlockError, parseHex, prot
 
 const writeQuorum = 5, prefixBytes = 1 << 20;
 const signatureDomain = new TextEncoder().encode("fenwick deposit receipt v1\0");
+const countersignatureDomain = new TextEncoder().encode("fenwick receipt countersignature v1\0");
 
 // ReceiptError has the reason "other-file", "invalid", "several" or "unsupported".
 export class ReceiptError extends Error {
@@ -22,6 +23,7 @@ const decodeHex = text => Uint8Array.from(parseHex(text));
 
 // importKey returns null if the browser has no Ed25519, as on a site without HTTPS.
 async function importKey(publicKey) {
+  requireValid(isHex(publicKey, 32));
   try {
     return await crypto.subtle.importKey("raw", decodeHex(publicKey), "Ed25519", false, ["verify"]);
   } catch {
@@ -29,17 +31,39 @@ async function importKey(publicKey) {
   }
 }
 
-// checkRecord returns the record's block, or undefined. signers has the imported key of each certificate's position.
-async function checkRecord(network, { key, size, signatures, block }, signers) {
+// encodeInteger returns the byteCount lowest bytes of value, in big-endian order.
+function encodeInteger(value, byteCount) {
+  const bytes = new Uint8Array(8);
+  new DataView(bytes.buffer).setBigInt64(0, BigInt(value));
+  return bytes.slice(8 - byteCount);
+}
+
+async function checkSignature(importedKey, signature, message) {
+  requireValid(isHex(signature, 64));
+  requireValid(!importedKey || await crypto.subtle.verify("Ed25519", importedKey, decodeHex(signature), Uint8Array.from(message)));
+}
+
+async function checkCountersignatures(network, { key, size, signatures, countersignatures }, signers) {
+  if (!crypto.subtle) return;
+  const content = [...encodeInteger(size, 4), ...signatures.flatMap(({ signed_at: signedAt, signature }) => [...encodeInteger(signedAt, 8), ...parseHex(signature)])];
+  const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", Uint8Array.from(content)));
+  const publicKeys = signatures.flatMap(({ signer }) => [...parseHex(signers.get(signer).publicKey)]);
+  for (const { notary, signed_at: signedAt, group_signers: groupSigners, signature } of countersignatures ?? []) {
+    await checkSignature(await importKey(notary), signature,
+      [...countersignatureDomain, ...parseHex(network), ...parseHex(key), ...digest, ...encodeInteger(signedAt, 8), groupSigners, ...publicKeys]);
+  }
+}
+
+// checkRecord returns the record's block, or undefined. signers has the publicKey and the importedKey of each certificate's position.
+async function checkRecord(network, item, signers) {
+  const { key, size, signatures, block } = item;
   requireValid(isHex(key, 32) && new Set(signatures.map(({ signer }) => signer)).size >= writeQuorum);
   for (const { signer, signed_at: signedAt, signature } of signatures) {
-    requireValid(signers.has(signer) && isHex(signature, 64));
-    const integers = new DataView(new ArrayBuffer(12));
-    integers.setUint32(0, size);
-    integers.setBigInt64(4, BigInt(signedAt));
-    const message = Uint8Array.from([...signatureDomain, ...parseHex(network), ...parseHex(key), ...new Uint8Array(integers.buffer)]);
-    requireValid(!signers.get(signer) || await crypto.subtle.verify("Ed25519", signers.get(signer), decodeHex(signature), message));
+    requireValid(signers.has(signer));
+    await checkSignature(signers.get(signer).importedKey, signature,
+      [...signatureDomain, ...parseHex(network), ...parseHex(key), ...encodeInteger(size, 4), ...encodeInteger(signedAt, 8)]);
   }
+  await checkCountersignatures(network, item, signers);
   if (!block) return undefined;
   const content = Uint8Array.from(atob(block), character => character.charCodeAt(0));
   requireValid(!crypto.subtle || formatHex(new Uint8Array(await crypto.subtle.digest("SHA-256", content))) === key.toLowerCase());
@@ -60,7 +84,7 @@ async function checkDocuments(documents) {
   for (const { fenwick_receipt: version, network, certificates, records } of documents) {
     if (version > 1) throw new ReceiptError("unsupported");
     requireValid(version === 1 && isHex(network, 32));
-    for (const certificate of certificates ?? []) signers.set(certificate.position, await importKey(certificate.public_key));
+    for (const { position, public_key: publicKey } of certificates ?? []) signers.set(position, { publicKey, importedKey: await importKey(publicKey) });
     const blocks = await Promise.all(records.map(item => checkRecord(network, item, signers)));
     records.forEach(({ key }, index) => blockByKey.set(key.toLowerCase(), blocks[index] ?? blockByKey.get(key.toLowerCase())));
   }
