@@ -34,3 +34,5 @@ The format only gained fields, and the earlier release verifies the new receipts
 ## Found in the fix
 
 A tester, a model that did not write the code, found that a receipt had only the nearest notary's countersignature: the wait for the others was bounded by the first reply, which can be a local call. One revocation then ended the receipt's notarization. The others now get at least 1 s, unless they have stalled. `TestReceiptNeedsOneNotaryAndAWriteNone` delays two of them.
+
+The same tester found that 3,000 records got no receipt at 2 Mbit/s, because the 3 s for the notaries included the gateway's own queue. The timeout now grows by 60 ms for each record, within the request's 25 s. `TestLargeReceiptOutlastsAQueueToTheNotaries` shows it.

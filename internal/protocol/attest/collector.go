@@ -108,7 +108,7 @@ func (c *Collector) CollectReceipts(keys []record.Key) receipt.Document {
 		}
 		pending = slices.DeleteFunc(pending, (*pendingRecord).isComplete)
 		if len(pending) == 0 || idlePassCount+1 >= maxIdlePassCount || c.Runtime.Now() >= deadline {
-			return c.buildDocument(keys, records)
+			return c.buildDocument(keys, records, deadline.Add(roundTimeout+notaryTimeout))
 		}
 		sched.Sleep(c.Runtime, delays.NextDelay())
 	}
@@ -212,7 +212,7 @@ func (c *Collector) addReply(batch []*pendingRecord, memberIndex int, reply rpc.
 }
 
 // buildDocument returns a document with an element for each of keys, from the ascending records, which it has the notaries countersign.
-func (c *Collector) buildDocument(keys []record.Key, records []*pendingRecord) receipt.Document {
+func (c *Collector) buildDocument(keys []record.Key, records []*pendingRecord, deadline sched.Instant) receipt.Document {
 	document := receipt.Document{Version: receipt.FormatVersion, Network: c.Authority, Certificates: []identity.Certificate{}}
 	hasCertificate := map[placement.Position]bool{}
 	document.Records = make([]receipt.Record, len(keys))
@@ -236,6 +236,6 @@ func (c *Collector) buildDocument(keys []record.Key, records []*pendingRecord) r
 		}
 		claimed = append(claimed, claimedRecord{item, receipt.NewClaim(item, signers)})
 	}
-	c.collectCountersignatures(claimed)
+	c.collectCountersignatures(claimed, deadline)
 	return document
 }

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// notaryTimeout bounds all requests to notaries of one collection.
+	// The requests to notaries of one collection take at most notaryTimeout, and claimTimeout for each record: the time of its
+	// 300 bytes for each notary on a slow uplink, beside other collections.
 	notaryTimeout = 3 * time.Second
+	claimTimeout  = 60 * time.Millisecond
 	// minSpareNotaryTimeout covers the handshake with a distant notary, although the first reply may be the node's own.
 	minSpareNotaryTimeout = time.Second
 	// maxNotaryRoundCount rounds give a notary's view the time to converge, and a stalled one the time to recover.
@@ -70,8 +72,9 @@ type claimedRecord struct {
 func (r claimedRecord) isNotarized() bool { return len(r.Countersignatures) > 0 }
 
 // collectCountersignatures sets the countersignatures of each of records, or its NotaryError.
-func (c *Collector) collectCountersignatures(records []claimedRecord) {
-	deadline, delays := c.Runtime.Now().Add(notaryTimeout), sched.Backoff{First: firstRetryDelay, Max: notaryTimeout}
+func (c *Collector) collectCountersignatures(records []claimedRecord, deadline sched.Instant) {
+	deadline = min(deadline, c.Runtime.Now().Add(notaryTimeout+time.Duration(len(records))*claimTimeout))
+	delays := sched.Backoff{First: firstRetryDelay, Max: notaryTimeout}
 	notaries, failure := c.ListNotaries(), "the network has no notary"
 	for roundCount := 0; len(records) > 0 && len(notaries) > 0 && roundCount < maxNotaryRoundCount && c.Runtime.Now() < deadline; roundCount++ {
 		if roundCount > 0 {
@@ -93,7 +96,7 @@ func (c *Collector) askNotaries(notaries []*identity.Member, records []claimedRe
 		request.Claims = append(request.Claims, current.claim)
 	}
 	startedAt, message := c.Runtime.Now(), wire.Encode(wire.MethodCountersign, &request)
-	fanout, reasons := c.Client.NewFanout(transport.ClassWrite, notaryTimeout), make([]string, len(notaries))
+	fanout, reasons := c.Client.NewFanout(transport.ClassWrite, max(deadline.Sub(startedAt), notaryTimeout)), make([]string, len(notaries))
 	describe := func(notary *identity.Member, reason any) {
 		reasons[slices.Index(notaries, notary)] = fmt.Sprintf("%.8s: %s", notary.Position(), reason)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,21 @@ func TestReceiptNeedsOneNotaryAndAWriteNone(t *testing.T) {
 		expectNotaryCount(1)
 		f.dropAllRequests(wire.MethodCountersign)
 		expectNotaryCount(0)
+	})
+}
+
+func TestLargeReceiptOutlastsAQueueToTheNotaries(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		f.addFilter(wire.MethodCountersign, func(packet *simnet.Packet, _, _ *member) {
+			if packet.Request == nil {
+				packet.Delay += 8 * time.Second
+			}
+		})
+		var document receipt.Document
+		f.callInProcess(f.members[5], func() {
+			document = f.members[5].run.node.CollectReceipts(slices.Repeat([]record.Key{f.saved.Key}, receipt.MaxKeyCount))
+		})
+		f.require(len(document.Records[0].Countersignatures) == 3, "the first record is %+v, expected 3 countersignatures", document.Records[0])
 	})
 }
