@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -104,7 +105,22 @@ func (s *Store) findTailOffset(job *rewriteJob, maxBytes int64) uint32 {
 	}
 	sortByOffset(entries)
 	slices.Reverse(entries)
-	return entries[countWithinBudget(entries, maxBytes)-1].offset
+	return entries[countWithLeastPadding(entries[:countWithinBudget(entries, maxBytes)])-1].offset
+}
+
+// countWithLeastPadding returns the length of the prefix of entries, at least half of them, whose segment has the least padding.
+// The padding of a small output could otherwise exceed the dead bytes that it frees.
+func countWithLeastPadding(entries []indexEntry) (bestCount int) {
+	dataBytes, leastBytes := int64(0), int64(math.MaxInt64)
+	for index, entry := range entries {
+		dataBytes += entry.getExtent().getLength()
+		count := int64(index + 1)
+		paddingBytes := computeSealedBytes(dataBytes, count) - dataBytes - count*footerItemSize
+		if 2*(index+1) > len(entries) && paddingBytes <= leastBytes {
+			bestCount, leastBytes = index+1, paddingBytes
+		}
+	}
+	return bestCount
 }
 
 // selectEntries returns the entries of the next output of job, and whether the job ends with them.

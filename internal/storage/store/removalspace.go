@@ -84,9 +84,11 @@ func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (bud
 	for {
 		s.account.RestoreBallast()
 		reservedBytes := s.reservedRemovalBytes.Load()
-		if budget.Spare = s.subtractPromises(s.account.MeasureSpare(), reservedBytes); costBytes <= budget.UnreservedBytes {
+		budget.Spare = s.subtractPromises(s.account.MeasureSpare(), reservedBytes)
+		if s.isSpaceShort.Store(costBytes > budget.UnreservedBytes); !s.isSpaceShort.Load() {
 			return budget
 		}
+		s.reclaimSignal.Notify()
 		s.isSpaceRequested.Store(true)
 		s.ResumeHoles()
 		s.EndRemovals()

@@ -43,9 +43,9 @@ func (f *fixture) pruneBatch(keys []record.Key, beforeCommit func()) (remaining 
 	return remaining
 }
 
-// pruneConcurrently returns the number of records that remain after an hour.
+// pruneConcurrently returns the number of records that remain after 3 minutes.
 func (f *fixture) pruneConcurrently(records []record.Record, beforeCommit func()) (remainingCount int) {
-	tasks, deadline := sched.NewTaskGroup(f.process, 64), f.process.Now().Add(time.Hour)
+	tasks, deadline := sched.NewTaskGroup(f.process, 64), f.process.Now().Add(3*time.Minute)
 	for keys := range slices.Chunk(getKeys(records), 2000) {
 		tasks.Go(func() {
 			for len(keys) > 0 && f.process.Now() < deadline {
@@ -159,6 +159,20 @@ func TestShortSpaceGoesToOneSegment(t *testing.T) {
 				t.Errorf("IsSelected[%d] = %t, expected the keys of the only segment with dead bytes", index, space.IsSelected[index])
 				return
 			}
+		}
+	})
+}
+
+// Each round of removals and compaction must return more than its log entries, tombstones and padding take.
+func TestPruningOfTinyRecordsGainsSpace(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := f.putUnsorted(makeEqualRecords(1, 120_000, 100))
+		f.fillFilesystem()
+		for index := 0; f.account.MeasureSpare().TotalBytes > 3*minCompactionBytes; index++ {
+			f.check(f.account.RetryToReclaim(func() error { return vfs.ReplaceFile(f.fs, fmt.Sprint("other-", index), make([]byte, 32<<10)) }))
+		}
+		if remainingCount := f.pruneConcurrently(records[:24_000], func() {}); remainingCount > 0 {
+			t.Errorf("%d surplus records remain, expected 0", remainingCount)
 		}
 	})
 }

@@ -97,6 +97,8 @@ type Store struct {
 	reservedRemovalBytes, confirmedRemovalBytes atomic.Int64
 	// isSpaceRequested is set by a removal that lacks space, and cleared by the rewriter.
 	isSpaceRequested atomic.Bool
+	// isSpaceShort reports that the latest removal did not fit outside the reserve.
+	isSpaceShort atomic.Bool
 
 	// holeMutex is held from a hole until its segment has the new stamp.
 	holeMutex sched.Mutex

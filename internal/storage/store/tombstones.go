@@ -154,7 +154,11 @@ func (s *Store) getObsoleteLogBytes() int64 {
 		neededBytes += tombstoneSize * int64(2+len(current.dead.extents)+2*(len(current.gaps.torn)+len(current.gaps.lost)))
 		neededBytes += tombstoneSize * int64(len(current.truncated.tombstones)+len(current.truncated.gaps.torn)+len(current.truncated.gaps.lost))
 	}
-	if s.log.size < 2*neededBytes+minCheckpointBytes {
+	minBytes := neededBytes + minCheckpointBytes
+	if s.isSpaceShort.Load() { // The tombstones of small records take half of what their compaction has freed.
+		minBytes = neededBytes/16 + minCheckpointBytes
+	}
+	if s.log.size-neededBytes < minBytes {
 		return 0
 	}
 	return s.log.size - neededBytes

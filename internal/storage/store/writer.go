@@ -23,6 +23,11 @@ type segmentWriter struct {
 // getStoredBytes returns the space that a record of size bytes takes in a sealed segment.
 func getStoredBytes(size int) int64 { return entryHeaderSize + int64(size) + footerItemSize + 1 }
 
+// computeSealedBytes returns the size of a sealed segment with count entries that take dataBytes.
+func computeSealedBytes(dataBytes, count int64) int64 {
+	return vfs.RoundUp(dataBytes) + (count+footerItemsPerBlock-1)/footerItemsPerBlock*vfs.BlockSize
+}
+
 // writeRecords appends records and makes them durable. After an error, the writer is as it was before the call.
 func (w *segmentWriter) writeRecords(records []record.Record) error {
 	oldCount, oldEnd := len(w.entries), w.getEnd()
@@ -73,7 +78,7 @@ func (w *segmentWriter) prefill(appendedBytes int64) {
 // That includes the footer, because XFS keeps spare blocks after a preallocated file that a write has extended.
 func (w *segmentWriter) preallocate(entries []indexEntry) error {
 	count := int64(len(entries))
-	fileBytes := vfs.RoundUp(sumSizes(entries)+count*entryHeaderSize) + (count+footerItemsPerBlock-1)/footerItemsPerBlock*vfs.BlockSize
+	fileBytes := computeSealedBytes(sumSizes(entries)+count*entryHeaderSize, count)
 	err := w.disk.modify(func() error {
 		if w.prefilledEnd > 0 {
 			if err := w.file.Truncate(0); err != nil {
