@@ -20,7 +20,7 @@ func init() {
 			{"storage/store/rewriter.go", "r.recordReclaimResult(stepCompaction, err)", ""},
 		}},
 		{"small outputs keep their padding", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}}},
-		{"obsolete tombstones stay while space is short", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}}},
+		{"obsolete tombstones stay while space is short", byStore("TestShortSpaceDropsObsoleteTombstones"), []edit{{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},
 	})
 	registerMutations("stop", []mutation{

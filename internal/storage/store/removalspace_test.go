@@ -176,3 +176,21 @@ func TestPruningOfTinyRecordsGainsSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestShortSpaceDropsObsoleteTombstones(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 60_000, 100)
+		sorted := f.putUnsorted(records)
+		f.remove(sorted[:1400])
+		for single := range slices.Chunk(records[:2200], 1) { // Their tombstones merge into one.
+			f.remove(single)
+		}
+		f.sleep(settleTime)
+		previousBytes := f.log.size
+		f.check(f.account.Reserve(quota.PriorityReserve, f.account.GetAvailableBytes(quota.PriorityReserve)))
+		_, err := f.ReserveRemoval(getKeys(sorted[2000:3000]), computeTestLogBytes)
+		if f.sleep(settleTime); err != nil || f.log.size > previousBytes-minCheckpointBytes {
+			t.Errorf("ReserveRemoval = %v, and the log has %d of %d bytes, expected nil and a rewritten log", err, f.log.size, previousBytes)
+		}
+	})
+}

@@ -1,0 +1,30 @@
+# K124: a full node deleted records, freed nothing, and lost outcomes
+
+Found by a tester, a model that did not write the code, at aa26e3ce. A node with 160,000 unsorted records of 1 KiB and a full filesystem deleted 21,163, kept 22 MB unreclaimed and 15,957 surplus records for good, and reported "ok". 1,779 deletions had no outcome.
+
+**Cause.** A deletion takes about 120 bytes of log and tombstones at once, and only a compaction returns the space of scattered small records. All three drew on one reserve, and the audits came first. An outcome's space was reserved only in the quota, and a failed write was never repeated.
+
+**Fix.**
+
+- Half of the `reserve*` files, and the last quarter of the quota's reserve, are only for the work that frees space.
+- `Store.ReserveRemoval` admits an audit if its intent, outcome and tombstones fit outside that part. `allowsRemoval` is the rule. The space is checked again before the intent, in case another program has filled the disk.
+- An audit that does not fit waits for the compactions, ends deferred holes, and aborts a paused sort. With nothing to compact, it takes only the keys of the segment that is closest to its threshold.
+- An outcome that gets `ENOSPC` is repeated until it is written or the node stops.
+- The alarm "the node cannot free space" follows 30 s of failed attempts.
+
+**What failed.** With only those changes, 800,000 records of 100 bytes stalled in 1 of 2 runs. Each round lost space: the tombstones of removed and moved records stayed until half of the log was obsolete, and each small output had 4 KiB of padding.
+The log is now rewritten early while space is short, and a step ends where its output has the least padding.
+
+| Real `hour`, full filesystem, 160,000 records of 1 KiB | ext4 | XFS | btrfs |
+| --- | --- | --- | --- |
+| 2 nodes join, and about 36,000 records are freed | 21 s | 21 s | 26 s |
+| The full node leaves | 11 s | 9 s | 9 s |
+
+Every deletion had its outcome. These are single runs on loop devices in memory, from before the last two changes. With them, ext4 with 800,000 records of 100 bytes freed 186,864 in 77 s.
+
+**Cost.** Two `statfs` calls for each audit. The node's state has half of the `reserve*` files instead of all. No format changes.
+
+**Limits.** A deletion leaves about 80 bytes in the prune log, and frees 89 plus the record's size, so records of a few bytes gain almost nothing. Sizes below 100 bytes are not shown to finish.
+A program that takes each released `reserve*` file at once still blocks the node, which then raises the alarm. `statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.
+
+**Tests.** `TestFullStoreFreesTheSpaceOfScatteredRecords`, `TestPruningOfTinyRecordsGainsSpace`, `TestStateCannotTakeTheReserveOfCompactions`, `TestOutcomeIsLoggedOnceThereIsSpace`, `TestBlockedCompactionIsReportedUntilItSucceeds`, and the mutations `removalspace`.
