@@ -3,21 +3,22 @@ package mutation
 func init() {
 	const restart, current, verify = "storage/networklog/restart.go", "storage/prunelog/currentlogs.go", "storage/prunelog/verify.go"
 	const networkLogs = "cli/logaudit/networklogs.go"
-	byRestart := detectByTest("storage/prunelog", "TestVerifyNotarizedLog/restart|long_stop|another_notary|lack")
-	byClock := detectByTest("storage/prunelog", "TestVerifyNotarizedLog/clock|running_notary")
+	detectByCase := func(name string) detector {
+		return detectByTest("storage/prunelog", "TestVerifyNotarizedLog/"+name+" rings 1")
+	}
 	byStrict := detectByTest("storage/prunelog", "TestStrictVerificationRefusesWhatHasNoVerdict")
 	registerMutations("audits", []mutation{
-		{"old log precedes a head", byRestart, []edit{{restart, "earliestTime <= endTime && ", ""}}},
-		{"overlapping log precedes a head", byRestart, []edit{{restart, " && endTime <= o.tolerance", ""}}},
-		{"log of another notary precedes a head", byRestart, []edit{{restart, "other.ID.Notary == o.ID.Notary && ", ""}}},
-		{"stale proof counts after a restart", byRestart, []edit{{restart, "log.isStale(index, earliestTime-offset)", "false"}}},
-		{"undated proof counts after a restart", byRestart, []edit{{restart, "citationCount == len(batch.Proofs)", "citationCount > 0"}}},
-		{"distant provers count after a restart", byRestart, []edit{{restart, " && len(log.findOmitted(batch, proved).Omitted) == 0", ""}}},
-		{"unknown prover counts after a restart", byRestart, []edit{{restart, "log.mayAllCount(batch.Group, proved) && ", ""}}},
-		{"log of a departed notary is current", byClock, []edit{{current, `running.path != "" &&`, "false &&"}}},
-		{"one clock dates the audit", byClock, []edit{{current, "current[(len(current)-1)/2]", "current[len(current)-1]"}}},
-		{"future head stays recent", byClock, []edit{{current, "isGiven && date.Before", "false && isGiven && date.Before"}}},
-		{"audit without a notary passes", byClock, []edit{{"storage/prunelog/withheld.go", `n.options.running.path != "" {`, "false {"}}},
+		{"old log precedes a head", detectByCase("head after a long stop"), []edit{{restart, "earliestTime <= endTime && ", ""}}},
+		{"overlapping log precedes a head", detectByCase("restart with a clock that was set back"), []edit{{restart, " && endTime <= o.tolerance", ""}}},
+		{"log of another notary precedes a head", detectByCase("head in the log of another notary"), []edit{{restart, "other.ID.Notary == o.ID.Notary && ", ""}}},
+		{"stale proof counts after a restart", detectByCase("stale checkpoint before a restart"), []edit{{restart, "log.isStale(index, earliestTime-offset)", "false"}}},
+		{"undated proof counts after a restart", detectByCase("undated proof before a restart"), []edit{{restart, "citationCount == len(batch.Proofs)", "citationCount > 0"}}},
+		{"distant provers count after a restart", detectByCase("distant provers across a restart"), []edit{{restart, " && len(log.findOmitted(batch, proved).Omitted) == 0", ""}}},
+		{"unknown prover counts after a restart", detectByCase("group member that both logs lack"), []edit{{restart, "log.mayAllCount(batch.Group, proved) && ", ""}}},
+		{"log of a departed notary is current", detectByCase("departed notary whose clock was ahead"), []edit{{current, `running.path != "" &&`, "false &&"}}},
+		{"one clock dates the audit", detectByCase("removed log and a clock that was ahead"), []edit{{current, "current[(len(current)-1)/2]", "current[len(current)-1]"}}},
+		{"future head stays recent", detectByCase("expired head on a clock that is ahead"), []edit{{current, "isGiven && date.Before", "false && isGiven && date.Before"}}},
+		{"audit without a notary passes", detectByCase("no running notary"), []edit{{"storage/prunelog/withheld.go", `n.options.running.path != "" {`, "false {"}}},
 		{"strict audit passes a lost deletion", byStrict, []edit{{verify, " && r.LostDeletionCount == 0", ""}}},
 		{"strict audit passes an unconfirmed deletion", byStrict, []edit{{verify, " && r.UnconfirmedCount == 0", ""}}},
 		{"stopped notary counts as running", detectByTest("cli/logaudit", "TestOnlyANotaryThatAttestsCountsAsRunning"), []edit{

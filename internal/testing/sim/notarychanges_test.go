@@ -32,7 +32,9 @@ func TestCleanStopReportsTheHead(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "without a return", guardMemberCount, func(f *guardFixture) {
 		f.startPruning()
-		f.stopCleanly(f.nearest[groupSize-1])
+		pruners := f.selectMembers(func(m *member) bool { return len(m.confirmedNonces) > 0 })
+		f.require(len(pruners) > 0 && f.checkAccusations().VerifiedGroupCount == 0, "the pruners are %v, expected one whose head no notary has", pruners)
+		f.stopCleanly(pruners...)
 		f.requireAllGroupsVerified()
 	})
 }
