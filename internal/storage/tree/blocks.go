@@ -128,6 +128,7 @@ func decodeBlock(id cid.Cid, data []byte) (ipld.Node, error) {
 	case err != nil:
 		return nil, err
 	case id.Type() == cid.DagProtobuf:
+		defer startScan(data)()
 		return merkledag.DecodeProtobufBlock(block)
 	}
 	return &merkledag.RawNode{Block: block}, nil

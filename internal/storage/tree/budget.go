@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"iter"
+	"runtime"
 
 	"github.com/ipfs/go-cid"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -70,10 +71,27 @@ func (s Source) fetchSmall(ctx context.Context, id cid.Cid) ([]byte, bool) {
 	return s.FetchSmall(ctx, key)
 }
 
+// minLimitedScanBytes is the size from which a scan of a block can take 0.1 ms.
+const minLimitedScanBytes = 16 << 10
+
+// runningScans has an element for each scan of a large block in progress. They take at most half of the processors,
+// because every other goroutine of the process would otherwise wait behind them.
+var runningScans = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+
+// startScan waits for a turn to scan block. Until endScan, the caller must neither block nor start another.
+func startScan(block []byte) (endScan func()) {
+	if len(block) < minLimitedScanBytes {
+		return func() {}
+	}
+	runningScans <- struct{}{}
+	return func() { <-runningScans }
+}
+
 // estimateDecodedBytes returns the memory that decoding the block takes, or 0 for a block without links, which takes about its own size.
 func estimateDecodedBytes(id cid.Cid, block []byte) int {
 	linkCount := 0
 	if id.Type() == cid.DagProtobuf {
+		defer startScan(block)()
 		for range iterateProtobufFields(block, linksFieldNumber) {
 			linkCount++
 		}

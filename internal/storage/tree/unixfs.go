@@ -19,6 +19,7 @@ var errSurplusBlockSizes = errors.New("it has more blocksizes than links")
 // checkBlockSizeCount fails if the dag-pb block declares more sizes than it has links. It allocates nothing,
 // whereas the decoder takes up to 40 bytes for each packed size of 1 byte.
 func checkBlockSizeCount(block []byte) error {
+	defer startScan(block)()
 	sizeCount, linkCount, data := 0, 0, findProtobufData(block)
 	for remainder := data; ; {
 		number, fieldType, length := protowire.ConsumeField(remainder)
