@@ -38,6 +38,8 @@ const (
 	minIdleCheckInterval = time.Second
 	// minRateInterval keeps a collection right after a sample, such as a forced one, from looking like a high allocation rate.
 	minRateInterval = 100 * time.Millisecond
+	// smallHeapLimitBytes starts a collection while GOGC is that of a heap below maxHeadroomBytes.
+	smallHeapLimitBytes = 512 << 20
 )
 
 // heapSample is a reading of the runtime's memory metrics, in bytes.
@@ -77,6 +79,15 @@ func computeHeadroom(previous, current heapSample, previousHeadroom float64) (he
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
 }
 
+// selectMemoryLimit returns the runtime's memory limit for the GOGC value percent. The next sample can come a collection late,
+// and a small heap's percent, applied to the live bytes of a burst, would then allow gigabytes.
+func selectMemoryLimit(percent int, configuredBytes int64) int64 {
+	if percent > 100 {
+		return min(configuredBytes, smallHeapLimitBytes)
+	}
+	return configuredBytes
+}
+
 // startCollectorTuning adapts GOGC after every collection for the life of the process, unless the environment sets it.
 func startCollectorTuning() {
 	if os.Getenv("GOGC") != "" {
@@ -84,6 +95,8 @@ func startCollectorTuning() {
 	}
 	collected := make(chan struct{}, 1)
 	notifyAfterCollections(collected)
+	configuredLimit := debug.SetMemoryLimit(-1) // A negative limit changes nothing.
+	appliedLimit := configuredLimit
 	go func() {
 		previous, headroom, appliedPercent := readHeapSample(), float64(minHeadroomBytes), 100
 		// Pooled buffers count as live, so spare memory is measured from the lowest live heap since it was last returned.
@@ -102,6 +115,10 @@ func startCollectorTuning() {
 			if 4*percent > 5*appliedPercent || 5*percent < 4*appliedPercent {
 				debug.SetGCPercent(percent)
 				appliedPercent = percent
+			}
+			if limit := selectMemoryLimit(appliedPercent, configuredLimit); limit != appliedLimit {
+				debug.SetMemoryLimit(limit)
+				appliedLimit = limit
 			}
 			isIdle = isIdle && headroom == getMinHeadroom(current)
 			switch {

@@ -75,3 +75,16 @@ func TestIdleHeadroomCoversTheScannedBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallHeapHasAMemoryLimit(t *testing.T) {
+	const configuredBytes = 1 << 40
+	for _, liveBytes := range []float64{1 << 20, 20 << 20, 2 * maxHeadroomBytes, smallHeapLimitBytes} {
+		_, percent := computeHeadroom(heapSample{}, heapSample{allocated: 1 << 30, live: liveBytes}, maxHeadroomBytes)
+		if limit := selectMemoryLimit(percent, configuredBytes); (limit == smallHeapLimitBytes) != (liveBytes < maxHeadroomBytes) {
+			t.Errorf("%.0f live bytes have GOGC=%d and a limit of %d bytes, expected a limit only below %d", liveBytes, percent, limit, maxHeadroomBytes)
+		}
+	}
+	if limit := selectMemoryLimit(1000, 1<<20); limit != 1<<20 {
+		t.Errorf("the limit is %d bytes, expected the lower configured one", limit)
+	}
+}
