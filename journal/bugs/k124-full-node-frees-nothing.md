@@ -17,10 +17,10 @@ The log is now rewritten early while space is short, and a step ends where its o
 
 | Real `hour`, full filesystem, 160,000 records of 1 KiB | ext4 | XFS | btrfs |
 | --- | --- | --- | --- |
-| 2 nodes join, and about 36,000 records are freed | 21 s | 21 s | 26 s |
-| The full node leaves | 11 s | 9 s | 9 s |
+| 2 nodes join, and about 36,000 records are freed | 11 s | 12 s | 14 s |
+| The full node leaves | 7 s | 7 s | 7 s |
 
-Every deletion had its outcome. These are single runs on loop devices in memory, from before the last two changes. With them, ext4 with 800,000 records of 100 bytes freed 186,864 in 77 s.
+Every deletion had its outcome. These are single runs on loop devices in memory. With 800,000 records of 100 bytes, ext4 freed 186,864 in 77 s.
 
 **Cost.** Two `statfs` calls for each audit. The node's state has half of the `reserve*` files instead of all. No format changes.
 

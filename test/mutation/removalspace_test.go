@@ -5,11 +5,17 @@ func init() {
 	byStore := func(name string) detector { return detectByTest("storage/store", name) }
 	byPruner := func(name string) detector { return detectByTest("protocol/prune", name) }
 	registerMutations("removalspace", []mutation{
-		{"removals take the space of compactions", byStore("TestFullStoreFreesTheSpaceOfScatteredRecords"), []edit{
+		{"removals take the space of compactions", byPruner("TestAuditWithoutSpaceDeletesNothing"), []edit{
 			{space, "return costBytes <= b.UnreservedBytes", "return true"},
 			{space, "return costBytes <= max(b.UnreservedBytes, b.TotalBytes-minCompactionBytes)", "return true"},
 		}},
-		{"a removal ignores that its space was taken", byStore("TestFullStoreFreesTheSpaceOfScatteredRecords"), []edit{
+		{"nothing keeps or regains space for compactions", byStore("TestFullStoreFreesTheSpaceOfScatteredRecords"), []edit{
+			{space, "if space.costBytes > budget.UnreservedBytes {", "if false {"},
+			{space, "if !budget.allowsRemoval(r.costBytes, r.holeBytes) {", "if !budget.allowsRemoval(r.costBytes, r.holeBytes) && false {"},
+			{space, "s.runtime.Now().Add(removalSpaceTimeout)", "s.runtime.Now()"},
+			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"},
+		}},
+		{"a removal ignores that its space was taken", byStore("TestRemovalsWhoseSpaceWasTakenAreNotConfirmed"), []edit{
 			{space, "if !budget.allowsRemoval(r.costBytes, r.holeBytes) {", "if !budget.allowsRemoval(r.costBytes, r.holeBytes) && false {"},
 		}},
 		{"the state takes the whole ballast", byStore("TestStateCannotTakeTheReserveOfCompactions"), []edit{

@@ -194,3 +194,25 @@ func TestShortSpaceDropsObsoleteTombstones(t *testing.T) {
 		}
 	})
 }
+
+func TestRemovalsWhoseSpaceWasTakenAreNotConfirmed(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		keys := getKeys(f.putUnsorted(makeEqualRecords(1, 2000, 100)))
+		spaces := make([]*RemovalSpace, 16)
+		for index := range spaces {
+			var err error
+			spaces[index], err = f.ReserveRemoval(keys, computeTestLogBytes)
+			f.check(err)
+		}
+		f.fillFilesystem()
+		var confirmedBytes int64
+		for _, space := range spaces {
+			if space.Confirm() == nil {
+				confirmedBytes += space.costBytes
+			}
+		}
+		if maxBytes := f.account.MeasureSpare().TotalBytes - minCompactionBytes; confirmedBytes == 0 || confirmedBytes > maxBytes {
+			t.Errorf("removals of %d bytes are confirmed, expected 1 to %d", confirmedBytes, maxBytes)
+		}
+	})
+}
