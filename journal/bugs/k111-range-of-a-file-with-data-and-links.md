@@ -6,3 +6,7 @@
 - **Rejected.** Refusing blocks with data and links: UnixFS allows them. Checks around boxo's reader: it does not show which parent a block belongs to.
 - **Test.** `TestEveryRangeOfAGeneratedFileHasItsBytes` and `TestFileWithAWrongSizeFailsBeforeAnyWrongByte` compare with a plain concatenation on 1,300 generated files. `TestImportCARAcceptsAFileOnlyIfAllItsSizesAgree`.
 - **Cost.** 400 MiB by curl took 0.62 to 0.84 s, against 0.66 to 0.74 s (6 runs each, 12 nodes on 3 cores). A stored file without `blocksizes`, or with wrong ones, could be read from its start before. It is now an error, and only `export --car` and `?format=raw` return its blocks.
+
+## Found in the fix
+
+A tester, a model that did not write the code, showed that files which `import --car` of aa26e3ce had stored and read no longer read: those with a right `filesize` and absent, wrong or surplus `blocksizes`. The children of such a block are now read in order without skipping, and their sum is checked. `import --car` still refuses new ones, and an export of one cannot resume. More than 16 surplus sizes, or wrong ones with a right sum, remain an error. `TestStoredFileWithOnlyARightTotalIsRead` shows it. The generator of `TestFileWithAWrongSizeFailsBeforeAnyWrongByte` expects a file that only omits a zero size to be read.

@@ -218,6 +218,7 @@ func (r *restorer) checkExistingFile(path string, expected client.Key) error {
 		}
 		if client.Key(digest.Sum(nil)) == expected {
 			r.presentCount.Add(1)
+			r.output.RemoveLeftovers(path)
 			return nil
 		}
 	}

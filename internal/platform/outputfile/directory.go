@@ -102,7 +102,7 @@ func (d *Directory) CreateSmall(name string, data []byte, report func(error)) {
 
 func (d *Directory) writeSmall(name string, data []byte) (temporaryName string, isSynced bool, err error) {
 	defer d.takeSlot()()
-	d.removeLeftovers(d.listLeftovers(name))
+	d.RemoveLeftovers(name)
 	file, temporaryName, err := createTemporary(d.Root, name)
 	if err != nil {
 		return "", false, err
@@ -140,7 +140,7 @@ func (d *Directory) commitSiblings(parentName string, files []pendingFile, syncE
 		defer parent.Close()
 	}
 	for _, file := range files {
-		isRenamed := syncErr == nil && openErr == nil && d.syncer.renameNew(parent, filepath.Base(file.temporaryName), filepath.Base(file.name))
+		isRenamed := syncErr == nil && openErr == nil && renameNew(parent, filepath.Base(file.temporaryName), filepath.Base(file.name))
 		if isRenamed {
 			file.report(nil)
 		} else {
@@ -151,7 +151,7 @@ func (d *Directory) commitSiblings(parentName string, files []pendingFile, syncE
 
 // Create is the function of that name under Root.
 func (d *Directory) Create(name string, write func(io.Writer) error) error {
-	d.removeLeftovers(d.listLeftovers(name))
+	d.RemoveLeftovers(name)
 	return Create(d.Root, name, write)
 }
 
@@ -185,7 +185,8 @@ func (d *Directory) openResumable(name string) (file *os.File, temporaryName str
 			continue
 		}
 		// Its previous owner may have given the file its name just before the lock.
-		if lockFile(file) == nil && errors.Is(checkAbsent(d.Root, leftover), fs.ErrExist) {
+		// The pages of a failed write stay cached and clean, and its previous owner may have consumed the error.
+		if lockFile(file) == nil && errors.Is(checkAbsent(d.Root, leftover), fs.ErrExist) && file.Sync() == nil && dropCachedPages(file) == nil {
 			d.removeLeftovers(leftovers[:index])
 			d.removeLeftovers(leftovers[index+1:])
 			return file, leftover, nil
@@ -195,6 +196,9 @@ func (d *Directory) openResumable(name string) (file *os.File, temporaryName str
 	d.removeLeftovers(leftovers)
 	return createLockedTemporary(d.Root, name)
 }
+
+// RemoveLeftovers removes the temporary files that interrupted runs have left for name.
+func (d *Directory) RemoveLeftovers(name string) { d.removeLeftovers(d.listLeftovers(name)) }
 
 // listLeftovers returns the temporary files for name that existed before the first write to its directory.
 func (d *Directory) listLeftovers(name string) []string {

@@ -21,7 +21,7 @@ import (
 const TemporaryPrefix = ".fenwick-partial-"
 
 // renameMutex makes the check for an existing entry and the rename one step, also for names that the filesystem treats as equal.
-// A hard link would do that across processes too, but FAT and exFAT have none.
+// renameNew does that across processes too, but not every filesystem supports it.
 var renameMutex sync.Mutex
 
 // Create makes the file name under root with the bytes of write. It fails with fs.ErrExist instead of replacing an entry.
@@ -42,9 +42,22 @@ func Create(root *os.Root, name string, write func(io.Writer) error) error {
 
 // commitNew renames the temporary file to name, unless writeErr is set or name exists. It removes the file after an error.
 func commitNew(root *os.Root, temporaryName, name string, writeErr error) error {
+	if parent, err := root.Open(filepath.Dir(name)); err == nil {
+		defer parent.Close()
+		if writeErr == nil && renameNew(parent, filepath.Base(temporaryName), filepath.Base(name)) {
+			return nil
+		}
+	}
 	renameMutex.Lock()
 	defer renameMutex.Unlock()
 	return commitRename(root, temporaryName, name, cmp.Or(writeErr, checkAbsent(root, name)))
+}
+
+// renameNew renames a file within parent, and returns false if newName exists or anything else fails.
+func renameNew(parent *os.File, oldName, newName string) bool {
+	renameMutex.Lock()
+	defer renameMutex.Unlock()
+	return renameExclusively(int(parent.Fd()), oldName, newName) == nil
 }
 
 // commitRename renames the temporary file to name, unless err is set. It removes the file after an error.

@@ -54,13 +54,6 @@ func (s *filesystemSyncer) syncAll() error {
 	return err
 }
 
-// renameNew renames a file within parent, and returns false if newName exists or anything else fails.
-func (s *filesystemSyncer) renameNew(parent *os.File, oldName, newName string) bool {
-	renameMutex.Lock()
-	defer renameMutex.Unlock()
-	return unix.Renameat2(int(parent.Fd()), oldName, int(parent.Fd()), newName, unix.RENAME_NOREPLACE) == nil
-}
-
 func (s *filesystemSyncer) close() {
 	if s != nil {
 		s.directory.Close()

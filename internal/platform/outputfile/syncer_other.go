@@ -10,8 +10,7 @@ import (
 // filesystemSyncer covers no file, because only Linux can sync one filesystem and report its errors.
 type filesystemSyncer struct{}
 
-func openFilesystemSyncer(*os.Root) *filesystemSyncer             { return nil }
-func (*filesystemSyncer) covers(*os.File) bool                    { return false }
-func (*filesystemSyncer) syncAll() error                          { return errors.ErrUnsupported }
-func (*filesystemSyncer) renameNew(*os.File, string, string) bool { return false }
-func (*filesystemSyncer) close()                                  {}
+func openFilesystemSyncer(*os.Root) *filesystemSyncer { return nil }
+func (*filesystemSyncer) covers(*os.File) bool        { return false }
+func (*filesystemSyncer) syncAll() error              { return errors.ErrUnsupported }
+func (*filesystemSyncer) close()                      {}

@@ -248,6 +248,7 @@ func (x *exporter) checkExistingFile(name string, info fs.FileInfo, measureMatch
 			return err
 		} else if matchedBytes == info.Size() {
 			x.presentBytes.Add(matchedBytes)
+			x.output.RemoveLeftovers(name)
 			return nil
 		}
 	}

@@ -63,6 +63,8 @@ type fileFrame struct {
 	// nextIndex is the next child to read. ahead has the started fetches of the children from nextIndex on.
 	nextIndex int
 	ahead     []chan fetchedChild
+	// endOffset is where the block's content ends in the file.
+	endOffset int64
 	// pathBytes is as in checkFileLimits, down to this block. reservedBytes is what the block holds of the budget.
 	pathBytes     int64
 	reservedBytes int
@@ -163,6 +165,9 @@ func (c *fileCursor) readNextBlock(offset int64) (isRead bool, err error) {
 	for childOffset := c.getDataEnd(); ; {
 		frame := &c.frames[len(c.frames)-1]
 		if frame.nextIndex == len(frame.children) {
+			if frame.sizeErr != nil && childOffset != frame.endOffset {
+				return false, frame.sizeErr
+			}
 			if len(c.frames) == 1 {
 				return false, nil
 			}
@@ -170,7 +175,7 @@ func (c *fileCursor) readNextBlock(offset int64) (isRead bool, err error) {
 			continue
 		}
 		child := frame.children[frame.nextIndex]
-		if childOffset < offset && childOffset+child.size <= offset {
+		if child.size != unknownSize && childOffset < offset && childOffset+child.size <= offset {
 			c.abandonFetches(frame, min(len(frame.ahead), 1))
 			frame.nextIndex, childOffset = frame.nextIndex+1, childOffset+child.size
 			continue
@@ -234,10 +239,13 @@ func (c *fileCursor) pushBlock(child fileChild, block []byte) error {
 	if err := c.source.reserveBytes(reservedBytes); err != nil {
 		return fmt.Errorf("decode block %s: %w", child.id, err)
 	}
-	node, err := decodeFileNode(child.id, block)
-	frame := fileFrame{fileNode: node, reservedBytes: reservedBytes}
+	node, err := decodeSequentialFileNode(child.id, block)
+	frame := fileFrame{fileNode: node, endOffset: c.dataOffset + node.size, reservedBytes: reservedBytes}
 	if len(c.frames) > 0 {
-		frame.pathBytes = c.frames[len(c.frames)-1].pathBytes
+		parent := &c.frames[len(c.frames)-1]
+		if frame.pathBytes = parent.pathBytes; err == nil && node.size > parent.endOffset-c.dataOffset {
+			err = parent.sizeErr
+		}
 	}
 	if len(node.children) > 0 {
 		frame.pathBytes += getBlockCost(len(block))

@@ -48,6 +48,8 @@ type fileGenerator struct {
 	// defectPercent is the probability that a dag-pb block declares a wrong size.
 	defectPercent int
 	hasDefect     bool
+	// isUnreadable reports a defect that changes a total.
+	isUnreadable bool
 }
 
 // generateFile returns a block and the size that it declares.
@@ -72,10 +74,12 @@ func (g *fileGenerator) generateFile(maxHeight int) (ipld.Node, uint64) {
 		children, metadata.Blocksizes, size = append(children, child), append(metadata.Blocksizes, childSize), size+childSize
 	}
 	if g.random.IntN(100) < g.defectPercent {
-		switch g.hasDefect = true; {
+		wasUnreadable := g.isUnreadable
+		switch g.hasDefect, g.isUnreadable = true, true; {
 		case len(children) == 0 || g.random.IntN(3) == 0:
 			size++
 		case g.random.IntN(2) == 0:
+			g.isUnreadable = wasUnreadable || metadata.Blocksizes[0] > 0 // Otherwise the total is still right.
 			size, metadata.Blocksizes = size-metadata.Blocksizes[0], metadata.Blocksizes[1:]
 		default: // The block agrees with itself, but not with its child.
 			childSize := &metadata.Blocksizes[g.random.IntN(len(children))]
@@ -152,12 +156,30 @@ func TestFileWithAWrongSizeFailsBeforeAnyWrongByte(t *testing.T) {
 		var actual bytes.Buffer
 		entry := must(Resolve(t.Context(), generator.store.fetch, root.Cid()))
 		err := entry.CopyTo(t.Context(), &actual)
-		if expected := generator.store.concatenateFile(root.Cid()); errors.Is(err, ErrInvalid) != generator.hasDefect || !bytes.HasPrefix(expected, actual.Bytes()) {
-			t.Fatalf("seed %d: with hasDefect %v, CopyTo wrote %x and returned %v, expected a prefix of %x", seed, generator.hasDefect, &actual, err, expected)
+		if expected := generator.store.concatenateFile(root.Cid()); errors.Is(err, ErrInvalid) != generator.isUnreadable || !bytes.HasPrefix(expected, actual.Bytes()) {
+			t.Fatalf("seed %d: with isUnreadable %v, CopyTo wrote %x and returned %v, expected a prefix of %x", seed, generator.isUnreadable, &actual, err, expected)
 		}
 		if err != nil && entry.Size > 0 && int64(actual.Len()) == entry.Size {
 			t.Fatalf("seed %d: CopyTo wrote all %d declared bytes, which an HTTP client takes for success", seed, entry.Size)
 		}
+	}
+}
+
+// "import --car" of aa26e3ce stored such files.
+func TestStoredFileWithOnlyARightTotalIsRead(t *testing.T) {
+	for _, blockSizes := range [][]uint64{nil, {2}, {9, 9, 9}, {2, 3, 4, 0}} {
+		store := memoryStore{}
+		inner := store.addFileNode(&unixfspb.Data{Data: []byte("1"), Filesize: new(uint64(10)), Blocksizes: blockSizes},
+			store.addRawNode([]byte("23")), store.addRawNode([]byte("456")), store.addRawNode([]byte("789a")))
+		root := store.addFileNode(&unixfspb.Data{Filesize: new(uint64(12)), Blocksizes: []uint64{10, 2}}, inner, store.addRawNode([]byte("bc")))
+		expected, file := store.concatenateFile(root.Cid()), must(must(Resolve(t.Context(), store.fetch, root.Cid())).Open(t.Context()))
+		for first := range expected {
+			actual := make([]byte, len(expected)-first)
+			if count, err := file.ReadAt(actual, int64(first)); err != nil || !bytes.Equal(actual, expected[first:]) {
+				t.Errorf("blocksizes %v: offset %d has %q with error %v, expected %q", blockSizes, first, actual[:count], err, expected[first:])
+			}
+		}
+		file.Close()
 	}
 }
 

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -14,9 +15,12 @@ import (
 // blockSizesFieldNumber is the number of Data.blocksizes in UnixFS.
 const blockSizesFieldNumber = 4
 
+// maxSurplusSizeCount blocksizes beyond a block's links take less memory to decode than minBlockCost covers.
+const maxSurplusSizeCount = 16
+
 var errSurplusBlockSizes = errors.New("it has more blocksizes than links")
 
-// checkBlockSizeCount fails if the dag-pb block declares more sizes than it has links. It allocates nothing,
+// checkBlockSizeCount fails if the dag-pb block declares far more sizes than it has links. It allocates nothing,
 // whereas the decoder takes up to 40 bytes for each packed size of 1 byte.
 func checkBlockSizeCount(block []byte) error {
 	defer startScan(block)()
@@ -43,7 +47,7 @@ func checkBlockSizeCount(block []byte) error {
 			break
 		}
 	}
-	if sizeCount > linkCount {
+	if sizeCount > linkCount+maxSurplusSizeCount {
 		return fmt.Errorf("%w: %d and %d", errSurplusBlockSizes, sizeCount, linkCount)
 	}
 	return nil
@@ -101,7 +105,12 @@ type fileNode struct {
 	size     int64
 	data     []byte
 	children []fileChild
+	// sizeErr tells why the children have unknownSize, or is nil.
+	sizeErr error
 }
+
+// unknownSize is the size of a child that must be read to find the offset of the next one.
+const unknownSize = -1
 
 // fileChild is a link with the size of the content that its parent declares for it.
 type fileChild struct {
@@ -111,6 +120,12 @@ type fileChild struct {
 
 // decodeFileNode fails unless the block id with the content data is part of a file, and its declared sizes agree with each other.
 func decodeFileNode(id cid.Cid, data []byte) (fileNode, error) {
+	node, err := decodeSequentialFileNode(id, data)
+	return node, cmp.Or(err, node.sizeErr)
+}
+
+// decodeSequentialFileNode also accepts a block with links whose blocksizes disagree with its filesize. Its children then have unknownSize.
+func decodeSequentialFileNode(id cid.Cid, data []byte) (fileNode, error) {
 	if id.Type() == cid.Raw {
 		return fileNode{size: int64(len(data)), data: data}, nil
 	}
@@ -126,24 +141,29 @@ func decodeFileNode(id cid.Cid, data []byte) (fileNode, error) {
 		return fileNode{}, err
 	}
 	size, err := getFileSize(id, metadata)
+	node := fileNode{size: size, data: metadata.Data, children: make([]fileChild, len(links))}
 	switch {
 	case err != nil:
 		return fileNode{}, err
 	case len(links) != len(metadata.Blocksizes):
-		return fileNode{}, fmt.Errorf("%w: file %s has %d links, but %d blocksizes", ErrInvalid, id, len(links), len(metadata.Blocksizes))
+		node.sizeErr = fmt.Errorf("%w: file %s has %d links, but %d blocksizes", ErrInvalid, id, len(links), len(metadata.Blocksizes))
 	case uint64(size) != sumFileParts(metadata):
-		return fileNode{}, fmt.Errorf("%w: file %s declares %d bytes, but its data and blocksizes have %d", ErrInvalid, id, size, sumFileParts(metadata))
+		node.sizeErr = fmt.Errorf("%w: file %s declares %d bytes, but its data and blocksizes have %d", ErrInvalid, id, size, sumFileParts(metadata))
 	}
-	node := fileNode{size: size, data: metadata.Data, children: make([]fileChild, len(links))}
+	if node.sizeErr != nil && (len(links) == 0 || metadata.Filesize == nil || int64(len(node.data)) > size) {
+		return fileNode{}, node.sizeErr
+	}
 	for index, link := range links {
-		node.children[index] = fileChild{link.CID, int64(metadata.Blocksizes[index])}
+		if node.children[index] = (fileChild{link.CID, unknownSize}); node.sizeErr == nil {
+			node.children[index].size = int64(metadata.Blocksizes[index])
+		}
 	}
 	return node, nil
 }
 
 // checkSize fails unless the block of c has actualSize bytes of content. Otherwise every later byte would be at another offset.
 func (c fileChild) checkSize(actualSize int64) error {
-	if actualSize != c.size {
+	if actualSize != c.size && c.size != unknownSize {
 		return fmt.Errorf("%w: block %s has %d bytes of content, but its parent declares %d", ErrInvalid, c.id, actualSize, c.size)
 	}
 	return nil
