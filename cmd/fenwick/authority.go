@@ -203,7 +203,7 @@ func newRevokeCommand() *cobra.Command {
 	flags, gateway := addAuthorityFlags(command), addGatewayFlags(command)
 	isLost := command.Flags().Bool("accept-loss", false, "declare the members' disks lost: records that only they have become \"not found\"")
 	isStolen := command.Flags().Bool("stolen", false, "declare the keys stolen: no member accepts records or, with a gateway, further certificates from them, and they never count as handed over")
-	admittedBy := addAdmittedByFlags(command)
+	admittedBy, registrarDirectories := addAdmittedByFlags(command), addRegistrarDirectoryFlag(command)
 	isForced := command.Flags().Bool("force", false, "count members that do not answer, revoke running members before their replacements are active, revoke those that have left without --accept-loss, and write the network file even if the gateway fails, as for a stolen key; uploads can then fail")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
@@ -215,6 +215,9 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		defer issuer.Close()
+		if err := importRegistrarLedgers(issuer, *registrarDirectories); err != nil {
+			return err
+		}
 		syncErr := gateway.syncMembers(command.Context())
 		members, importErr := gateway.fetchMembers(command.Context())
 		if importErr == nil {
@@ -269,13 +272,14 @@ func newRevokeCommand() *cobra.Command {
 		if importErr != nil {
 			return fmt.Errorf("the revocations are in the network file, but were not delivered, because they were not checked against a current member table; repeat the command: %w", importErr)
 		}
-		statements, err := issuer.RevokeStolenRegistrars(revocations, time.Now())
-		if err != nil {
-			return fmt.Errorf("the revocations are in the network file, but were not delivered; repeat the command: %w", err)
+		statements, voidingErr := issuer.RevokeStolenRegistrars(revocations, time.Now())
+		if voidingErr != nil { // The revocations must not wait for this.
+			statements, voidingErr = nil, fmt.Errorf("the revocations are delivered, but a stolen registrar can still admit members; pass --admitted-by: %w", voidingErr)
 		}
 		statements = slices.DeleteFunc(statements, func(other identity.Statement) bool { return statement != nil && other.Subject == statement.Subject })
 		for _, other := range statements {
-			command.PrintErrf("Registrar %s can admit no further member. To revoke those that it has admitted, pass --admitted-by.\n", other.Subject)
+			command.PrintErrf("The certificates of registrar %s that the ledger lacks are void, including those of retired members. "+
+				"To revoke its other members, or to keep those of a --registrar-dir, pass --admitted-by and --except.\n", other.Subject)
 		}
 		if statement != nil {
 			statements = append(statements, *statement)
@@ -297,7 +301,7 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("the revocations are in the network file, but were not delivered; repeat the command: %w", err)
 		}
-		return nil
+		return voidingErr
 	}
 	return command
 }

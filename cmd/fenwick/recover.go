@@ -34,7 +34,7 @@ func newNetworkRecoverCommand() *cobra.Command {
 	}
 	gateway := addGatewayFlags(command)
 	directory := addAuthorityDirectoryFlag(command, new(string))
-	registrarDirectories := command.Flags().StringArray("registrar-dir", nil, "a registrar's data `directory`, whose certificates to add to the ledger (repeatable)")
+	registrarDirectories := addRegistrarDirectoryFlag(command)
 	var options authority.RecoveryOptions
 	command.Flags().BoolVar(&options.AssumesStopped, "assume-stopped", false, "declare that no member which does not answer is running; needed if they are 5 or more")
 	command.Flags().BoolVar(&options.IsForced, "force", false, "proceed although members hold leases, or the ledger lacks members that the gateway or a notary knows")

@@ -43,6 +43,10 @@ func (f *admittedByFlags) planRevocation(issuer *authority.Authority) (_ *identi
 	return &statement, targets, err
 }
 
+func addRegistrarDirectoryFlag(command *cobra.Command) *[]string {
+	return command.Flags().StringArray("registrar-dir", nil, "a registrar's data `directory`, whose certificates to add to the ledger (repeatable)")
+}
+
 // importRegistrarLedgers adds the certificates of the registrars with the data directories to the ledger of issuer.
 func importRegistrarLedgers(issuer *authority.Authority, directories []string) error {
 	for _, directory := range directories {

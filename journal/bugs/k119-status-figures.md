@@ -11,5 +11,6 @@
 | "Its copies matter more now" beside full neighbours | One text for every lack of a write quorum | A lack of space has its own text |
 | "Healthy" before any peer has answered | The grace period of a lease was `ok` | It is a warning until a peer has answered |
 
+- **Open.** A tester showed that nodes on one filesystem each count all of its free space (`TestKnownBugNodesOnOneFilesystemEachCountItsFreeSpace`). Reports would need to name their machine and filesystem; that was not attempted.
 - **Not built.** `join` does not refuse a capacity above the free space: other data on the disk may be about to be removed, and scripts that do so work today. `capacity_bytes` of a node remains its quota.
 - **Tests.** `TestDomainLossCountsMembersThatRefuseWrites`, `TestCapacityBeyondTheFilesystemIsMeasured`, `TestSmallSideSuspectsItsOwnConnection`, `TestFullNeighborsAreNoLostCopies`, `TestEvaluate`.

@@ -7,7 +7,7 @@ func init() {
 			{"cli/authority/recoveryplan.go", "isKeyRunning[certificate.PublicKey] = true", "isKeyRunning[certificate.PublicKey] = false"},
 		}},
 		{"a revocation ignores other positions of its key", detectByTest(authority, "TestUnusedCertificateExcludesNoRunningMember"), []edit{
-			{"cli/authority/revoke.go", "if !isRevoked[other.Position] {", "if false {"},
+			{"cli/authority/revoke.go", "if !isRevoked[other.Position] && !isUnused(other) {", "if false {"},
 		}},
 		{"the ledger keeps its version", detectByTest(authority, "TestSavedLedgerIsRefusedByReleasesWithoutTerms"), []edit{
 			{"cli/authority/ledger.go", "updated.Version = ledgerFormatVersion", ""},
@@ -24,7 +24,7 @@ func init() {
 		{"a stolen registrar keeps its role", detectByTest(authority, "TestStolenRegistrarAdmitsNoFurtherMember"), []edit{
 			{"cli/authority/registrars.go", "earlier != nil && len(earlier.Body) > 0", "earlier != nil"},
 		}},
-		{"a retired member is pending", detectByTest(authority, "TestOnlyRecentKeysThatNeverStartedArePending"), []edit{
+		{"a retired member is pending", detectByTest(authority, "TestOnlyKeysThatNeverStartedArePending"), []edit{
 			{"cli/authority/admit.go", "isExpected[position] = false", "_ = position"},
 		}},
 		{"an unreadable file is written", detectByTest(authority, "TestUnreadableNetworkFileIsNotWritten"), []edit{

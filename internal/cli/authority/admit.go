@@ -74,7 +74,7 @@ func (a *Authority) Admit(ctx context.Context, applicants []Applicant) ([]identi
 	}
 	updated := a.ledger
 	updated.Certificates, updated.ReturnDeadlines = slices.Clone(updated.Certificates), a.findReturnDeadlines(time.Now())
-	expected := a.listExpectedMembers(updated.ReturnDeadlines)
+	expected := a.listExpectedMembers(updated.ReturnDeadlines, applicants)
 	layout, domains := a.network.NewLayout(expected, placement.GapShare{}), map[string]bool{}
 	a.warnings = nil
 	terms := a.chooseFirstTerms(time.Now())
@@ -156,11 +156,14 @@ func (a *Authority) findReturnDeadlines(now time.Time) map[placement.Position]ti
 }
 
 // listExpectedMembers returns the members that count for balance: those that are present, are about to start or may soon return.
-func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]time.Time) (expected []*identity.Certificate) {
+func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]time.Time, applicants []Applicant) (expected []*identity.Certificate) {
 	isExpected, isRevoked := make(map[placement.Position]bool, len(a.members)), a.findRevoked()
 	// A table lacks both the nodes that have not started yet and those that are retired.
-	for _, position := range a.ledger.listRecent(time.Now()) {
-		isExpected[position] = true
+	for _, certificate := range a.ledger.listLatest() {
+		// An overdue certificate keeps its gaps, so that no further one becomes adjacent. But it separates no other domain's nodes.
+		fields, _ := certificate.Terms.Parse()
+		isExpected[certificate.Position] = time.Since(time.Unix(fields.IssuedAt, 0)) < placement.PendingPeriod ||
+			!slices.ContainsFunc(applicants, func(applicant Applicant) bool { return applicant.Domain != "" && applicant.Domain != fields.Domain })
 	}
 	for _, position := range a.ledger.Started {
 		isExpected[position] = false

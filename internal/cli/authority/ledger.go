@@ -33,7 +33,7 @@ type ledger struct {
 	Contacts []identity.Contact `json:"contacts,omitempty"`
 	// ReturnDeadlines has the end of each evicted member's ReturnPeriod, because the table of a large network lists a departure for a shorter time.
 	ReturnDeadlines map[placement.Position]time.Time `json:"return_deadlines,omitempty"`
-	// Started has the recently issued certificates that a member table has listed. A later table lacks them only once they are retired.
+	// Started has the latest certificates that a member table has listed. A later table lacks them only once they are retired.
 	Started []placement.Position `json:"started,omitempty"`
 }
 
@@ -106,7 +106,7 @@ func (a *Authority) ImportMembers(members []api.Member) (restoredCount int, err 
 	if contacts := drawContacts(members); len(contacts) > 0 {
 		updated.Contacts = contacts
 	}
-	updated.Started = listStarted(&updated, members, time.Now())
+	updated.Started = listStarted(&updated, members)
 	if err := a.archiveRetired(&updated, members); err != nil {
 		return 0, err
 	}
@@ -132,18 +132,13 @@ func (a *Authority) verifyMember(member api.Member) error {
 	return a.network.CheckRingCount(member.Certificate)
 }
 
-// listRecent returns the certificates whose nodes may be about to start.
-func (l *ledger) listRecent(now time.Time) (positions []placement.Position) {
-	for _, certificate := range l.Certificates[max(len(l.Certificates)-pendingCertificateCount, 0):] {
-		if fields, _ := certificate.Terms.Parse(); now.Sub(time.Unix(fields.IssuedAt, 0)) < placement.PendingPeriod {
-			positions = append(positions, certificate.Position)
-		}
-	}
-	return positions
+// listLatest returns the certificates whose nodes may be about to start.
+func (l *ledger) listLatest() []identity.Certificate {
+	return l.Certificates[max(len(l.Certificates)-pendingCertificateCount, 0):]
 }
 
-// listStarted returns the recent certificates of issued that members or an earlier table has listed.
-func listStarted(issued *ledger, members []api.Member, now time.Time) []placement.Position {
+// listStarted returns the latest certificates of issued that members or an earlier table has listed.
+func listStarted(issued *ledger, members []api.Member) (started []placement.Position) {
 	hasStarted := make(map[placement.Position]bool, len(members))
 	for _, position := range issued.Started {
 		hasStarted[position] = true
@@ -151,7 +146,12 @@ func listStarted(issued *ledger, members []api.Member, now time.Time) []placemen
 	for _, member := range members {
 		hasStarted[member.Position] = true
 	}
-	return slices.DeleteFunc(issued.listRecent(now), func(position placement.Position) bool { return !hasStarted[position] })
+	for _, certificate := range issued.listLatest() {
+		if hasStarted[certificate.Position] {
+			started = append(started, certificate.Position)
+		}
+	}
+	return started
 }
 
 func drawContacts(members []api.Member) []identity.Contact {

@@ -127,7 +127,7 @@ func TestStolenRegistrarAdmitsNoFurtherMember(t *testing.T) {
 	}
 }
 
-func TestOnlyRecentKeysThatNeverStartedArePending(t *testing.T) {
+func TestOnlyKeysThatNeverStartedArePending(t *testing.T) {
 	authority, members, _ := openForRecovery(t)
 	old := addCertificate(t, authority, identity.Certificate{PublicKey: derivePublicKey(30)}, placement.Position{1})
 	retired, pending := members[11], members[12]
@@ -135,10 +135,12 @@ func TestOnlyRecentKeysThatNeverStartedArePending(t *testing.T) {
 		_, err := authority.ImportMembers(table)
 		requireSuccess(t, err)
 	}
-	counted := authority.listExpectedMembers(nil)
-	for position, expected := range map[placement.Position]bool{old.Position: false, retired.Position: false, pending.Position: true} {
-		if slices.ContainsFunc(counted, func(certificate *identity.Certificate) bool { return certificate.Position == position }) != expected {
-			t.Errorf("position %s: expected that it counts for balance = %t", position, expected)
+	for _, domain := range []string{"", "town-hall"} {
+		counted := authority.listExpectedMembers(nil, []Applicant{{Grant: identity.Grant{Domain: domain}}})
+		for position, expected := range map[placement.Position]bool{old.Position: domain == "", retired.Position: false, pending.Position: true} {
+			if slices.ContainsFunc(counted, func(certificate *identity.Certificate) bool { return certificate.Position == position }) != expected {
+				t.Errorf("for an applicant of domain %q, expected that position %s counts for balance = %t", domain, position, expected)
+			}
 		}
 	}
 }
@@ -179,5 +181,25 @@ func TestRevokedMemberThatWasNotAskedIsNotSilent(t *testing.T) {
 	plan, _, err := authority.Recover(members, reports[:11], RecoveryOptions{})
 	if err != nil || !slices.Equal(plan.Silent, []placement.Position{members[12].Position}) || !slices.Contains(plan.Body.Others, members[11].Position) {
 		t.Errorf("Recover returned %v, the silent members %v and the others %v, expected that only the member which has handed over is silent", err, plan.Silent, plan.Body.Others)
+	}
+}
+
+func TestMemberWithAnUnusedCertificateHasAPlainRevocation(t *testing.T) {
+	authority, members, _ := openForRecovery(t)
+	running := members[12].Certificate
+	unused := addCertificate(t, authority, running, placement.Position{1})
+	for index := range members {
+		members[index].State = identity.StateActive
+	}
+	_, err := authority.ImportMembers(members)
+	requireSuccess(t, err)
+	authority.SetProbe(buildProbe())
+	authority.SetSnapshotCheck(func() (bool, error) { return true, nil })
+	_, err = authority.Revoke([]string{unused.Position.String()}, identity.RevocationLost)
+	requireError(t, err, "also the member at position")
+	for _, target := range []string{running.Position.String(), running.PublicKey.String()} {
+		if revocations, err := authority.Revoke([]string{target}, identity.RevocationPlain); err != nil || len(revocations) != 1 || revocations[0].Certificate != running {
+			t.Errorf("Revoke(%s) returned %+v and %v, expected one revocation of the running member", target, revocations, err)
+		}
 	}
 }

@@ -33,6 +33,7 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 		}
 	}
 	isRevoked, indexes := a.findRevoked(), a.indexRevocations()
+	isUnused := a.findUnusedCertificates()
 	var revocations []identity.Member
 	for _, target := range targets {
 		certificates := issued[strings.ToLower(target)]
@@ -40,6 +41,9 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 			return nil, a.describeUnknownTarget(target)
 		}
 		for _, certificate := range certificates {
+			if len(certificates) > 1 && isUnused(certificate) && !kind.IsLost() {
+				continue // It would never hand over, and the revocation of the key's other position excludes it.
+			}
 			if err := a.checkIntact(certificate); err != nil {
 				return nil, err
 			}
@@ -49,7 +53,7 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 	for _, revocation := range revocations {
 		key := revocation.Certificate.PublicKey
 		for _, other := range issued[key.String()] {
-			if !isRevoked[other.Position] {
+			if !isRevoked[other.Position] && !isUnused(other) {
 				return nil, fmt.Errorf("a revocation of position %s excludes its public key %s, and so also the member at position %s; "+
 					"leave the first out, or name the public key to revoke both", revocation.Position(), key, other.Position)
 			}
@@ -62,6 +66,18 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 		return nil, err
 	}
 	return revocations, nil
+}
+
+// findUnusedCertificates returns a function that reports whether the imported table lists a certificate's key only at other positions.
+func (a *Authority) findUnusedCertificates() func(identity.Certificate) bool {
+	positionsByKey := make(map[identity.PublicKey][]placement.Position, len(a.members))
+	for _, member := range a.members {
+		positionsByKey[member.PublicKey] = append(positionsByKey[member.PublicKey], member.Position)
+	}
+	return func(certificate identity.Certificate) bool {
+		positions := positionsByKey[certificate.PublicKey]
+		return len(positions) > 0 && !slices.Contains(positions, certificate.Position)
+	}
 }
 
 // signRevocation returns a revocation that states kind, and whatever the network file states for certificate. indexes is from indexRevocations.

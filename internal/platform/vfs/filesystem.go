@@ -16,7 +16,8 @@ const (
 )
 
 const (
-	checkFileName  = "filesystem-check"
+	// CheckFileName exists only while CheckFilesystem runs.
+	CheckFileName  = "filesystem-check"
 	checkFileBytes = 16 * BlockSize
 )
 
@@ -41,12 +42,12 @@ func findKnownDefect(typeName string) error {
 func CheckFilesystem(filesystem FS, typeName string) error {
 	defect := findKnownDefect(typeName)
 	if defect == nil {
-		file, err := filesystem.Create(checkFileName)
+		file, err := filesystem.Create(CheckFileName)
 		if err != nil {
 			return err
 		}
 		defect = findDefect(filesystem, file)
-		if err := errors.Join(file.Close(), filesystem.Remove(checkFileName)); err != nil {
+		if err := errors.Join(file.Close(), filesystem.Remove(CheckFileName)); err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // creationPatterns match what CheckFilesystem and Create write before VersionFile, in order.
 var creationPatterns = []string{
-	vfs.SampleFileName, statefile.FirstStartFile + ".tmp", statefile.FirstStartFile, statefile.Directory,
+	vfs.SampleFileName, vfs.CheckFileName, statefile.FirstStartFile + ".tmp", statefile.FirstStartFile, statefile.Directory,
 	statefile.Directory + "/" + statefile.StopMarkerName, statefile.Directory + "/" + statefile.StopMarkerName + ".tmp",
 	KeyFile, "." + KeyFile + "[0-9]*", ConfigFile, "." + ConfigFile + "[0-9]*", "." + VersionFile + "[0-9]*",
 }

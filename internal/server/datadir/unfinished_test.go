@@ -19,6 +19,7 @@ func TestCreateReplacesOnlyAnInterruptedCreation(t *testing.T) {
 		"before the version file":  {[]string{VersionFile}, map[string][]byte{".format-version123": nil}, true},
 		"before the key":           {[]string{VersionFile, ConfigFile, KeyFile}, map[string][]byte{".node.key123": nil}, true},
 		"before the first file":    {[]string{VersionFile, ConfigFile, KeyFile, "membership", "first-start"}, map[string][]byte{"first-start.tmp": nil}, true},
+		"in the filesystem check":  {[]string{VersionFile, ConfigFile, KeyFile, "membership", "first-start"}, map[string][]byte{"filesystem-check": nil, "filesystem-sample": nil}, true},
 		"finished":                 {nil, nil, false},
 		"admitted":                 {[]string{VersionFile}, map[string][]byte{CertificateFile: nil}, false},
 		"with a member table":      {[]string{VersionFile}, map[string][]byte{"membership/state": nil}, false},

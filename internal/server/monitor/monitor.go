@@ -110,7 +110,7 @@ func (s *Service) Start() {
 func (s *Service) runSpaceMeasurements() {
 	for {
 		if freeBytes, err := s.FS.GetFreeBytes(); err == nil { // A failing disk has its own alarm.
-			s.filesystemDeficitBytes.Store(max(s.Account.GetAvailableBytes(quota.PriorityReserve)-freeBytes, 0))
+			s.filesystemDeficitBytes.Store(max(s.Account.GetAvailableBytes(quota.PriorityReclaim)-freeBytes, 0))
 		}
 		sched.Sleep(s.Runtime, spaceInterval)
 	}

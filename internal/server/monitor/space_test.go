@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 func TestCapacityBeyondTheFilesystemIsMeasured(t *testing.T) {
@@ -30,4 +32,30 @@ func TestCapacityBeyondTheFilesystemIsMeasured(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKnownBugNodesOnOneFilesystemEachCountItsFreeSpace(t *testing.T) {
+	const capacityBytes, nodeCount = 64 << 20, 2
+	filesystem, usableBytes := memfs.New(1), int64(0)
+	filesystem.SetLimit(capacityBytes)
+	scheduler := simsched.New(1)
+	defer scheduler.Close()
+	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+		for range nodeCount {
+			account, err := quota.Open(filesystem, capacityBytes)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			s := New(Config{Runtime: runtime, FS: filesystem, Account: account}, &fakeLog{}, false)
+			runtime.Go(s.runSpaceMeasurements)
+			sched.Sleep(runtime, spaceInterval)
+			usableBytes += capacityBytes - s.filesystemDeficitBytes.Load()
+		}
+	})
+	var symptom error
+	if usableBytes > capacityBytes {
+		symptom = fmt.Errorf("the nodes report %d usable bytes on a filesystem of %d", usableBytes, capacityBytes)
+	}
+	knownbug.Expect(t, "K119", symptom)
 }

@@ -47,3 +47,20 @@ func TestEmptiedMembersAreNoCopiesOfWhatStoppedMembersHave(t *testing.T) {
 		f.require(status.LiveCopyShares[0] > 0, "the live copy shares are %v, expected keys without a copy", status.LiveCopyShares)
 	})
 }
+
+func TestIntactStoresAreCopiesWithoutTheirMemberTables(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		reset, holders := f.getGroup()[:5], f.getGroup()[5:]
+		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+			return slices.Contains(holders, sender) || slices.Contains(holders, receiver)
+		})
+		for _, m := range reset {
+			f.unlinkFilesIf(m, "membership", func(string) bool { return true })
+		}
+		f.restartAndSettle(reset...)
+		var status api.NetworkStatus
+		f.callInProcess(f.getFarthest(), func() { status = f.getFarthest().run.node.SurveyNetwork() })
+		f.require(status.LiveCopyShares.SumBelow(writeQuorum) == 0, "the live copy shares are %v, expected at least 5 for every key", status.LiveCopyShares)
+	})
+}
