@@ -4,7 +4,18 @@
 - **Symptom.** The simulator excused any loss alarm after 3 departures, or 1 with 4 restarts, anywhere in the network. The checker accepted any 503 for an unwritten key. Only 4 seeds in CI had over 200 members.
 - **Fix, simulator.** The earlier conditions remain. In addition, every alarmed cell of every node needs 5 faulty holders, which the log and the failure name. Faulty means departed, restarted, evicted, or with a destroyed copy. A first start is no fault. No ceiling rose.
 - **Fix, checker.** P2 now requires 404 for an unwritten key, unless faults of that key's holders [excuse](../../docs/promises.md) the failure. The report counts the judged reads.
+- **Fix, CI.** It runs 36 seeds with 210 founders, in place of 4. The further 32 take 320 CPU seconds. More would fit, but only 200 such seeds were measured, and every change reshuffles them.
 - **Tests.** `TestAlarmIsExcusedOnlyByFaultyHoldersOfItsCell` and `TestUnavailableUnwrittenKeyNeedsFaultyHolders`.
+
+| Seeds, with the stricter exemption | Needed the authority | Failed |
+| --- | --- | --- |
+| 1,500 fresh ones from 400001 | 25 (1.7%) | 0 |
+| 200 with 210 founders from 200001 | 2 (1%) | 0 |
+| 200 aged ones from 300001 | 14 (7%), of which 8 also an accepted loss | 2 |
+
+Neither failed seed had an alarm. In one, a lost member was never evicted after every member was replaced, which is a known issue. The other is [a new bug](full-members-with-large-tables.md).
+
+The checker passed the scenarios `short`, `two-down`, `partitions`, `lose-founders` and `full-quota`. It judged 612 of their 1,754 reads of unwritten keys, and none in the last two, whose faults follow each other within 30 scaled minutes.
 
 ## The bug that this showed (open)
 
