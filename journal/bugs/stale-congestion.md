@@ -22,5 +22,5 @@
 - **Found by** `history_check.py` at f9a6f465 and e39163f1. About 3 s after a partition of 10 s had healed, 7 to 13 reads through the reconnected node took 2.51 s, and one upload got 429. It failed in 3 of 3 runs, in 1 of 2 at aa26e3ce, and not in one run of a6acd1e.
 - **Cause.** A timeout counts as a late reply if a request of the peer has arrived meanwhile. The heartbeats and pings that the partition had lost timed out just after it, when the peers' requests arrived again. In a traced run, 101 of them raised the estimate to 3.3 s, so the node shed its clients' calls.
 - **Fix.** A timeout is no sample if the request was sent before the end of 5 s without any arrival. The script then passed 2 of 2 runs.
-- **Left.** Shorter partitions and one-way cuts still raise the estimate, until a streak of short delays lowers it. The effect on `bench churn` at full length was not measured.
+- **Left.** Shorter partitions and one-way cuts still raise the estimate, until a prompt reply ([K135](k135-one-way-cut-counts-as-congestion.md)) or a streak of short delays lowers it. The effect on `bench churn` at full length was not measured.
 - **Test.** `TestRequestsLostInAPartitionAreNoCongestion`.

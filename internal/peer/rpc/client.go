@@ -6,6 +6,7 @@ package rpc
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,12 @@ const (
 	// because their idle round trips are the baseline of the congestion.
 	maxTrackedPeerCount = 4096
 	keptHeartbeatCount  = maxTrackedPeerCount / 4
+	// maxStalledWriteBytes bounds the bodies of the pending writes that were sent to stalled peers. They stay in memory until their timeouts,
+	// although their uploads have ended at a quorum and have left the gateway's budget.
+	maxStalledWriteBytes = 32 << 20
 )
+
+var errStalledWritesFull = fmt.Errorf("%w: not sent, because %d bytes of writes already wait for stalled peers", transport.ErrOverloaded, maxStalledWriteBytes)
 
 // Reply is the result of a request.
 type Reply struct {
@@ -103,6 +109,7 @@ type Client struct {
 	backlogLimit time.Duration
 
 	sentBytes, receivedBytes atomic.Int64
+	stalledWriteBytes        atomic.Int64
 	callCounts               [1 << 8]atomic.Int64 // by wire.Method
 	localUsage               [transport.ClassCount]localUsage
 
@@ -115,11 +122,15 @@ type Client struct {
 	// writeLatency is smoothed over the replies to wire.MethodWrite.
 	writeLatency time.Duration
 	// queueDelay is smoothed over all peers.
-	queueDelay  time.Duration
-	shortDelays shortDelayStreak
-	sharedQueue sharedQueue
-	slowReplies slowReplyMeter
-	unanswered  unansweredCalls
+	queueDelay time.Duration
+	// unconfirmedDelay is the part of queueDelay that timeouts have added since the latest reply which showed either a queue or none.
+	unconfirmedDelay time.Duration
+	// promptReplyAt is the time of that reply if it showed no queue, and otherwise zero.
+	promptReplyAt sched.Instant
+	shortDelays   shortDelayStreak
+	sharedQueue   sharedQueue
+	slowReplies   slowReplyMeter
+	unanswered    unansweredCalls
 	// sheddingPingAt is when tryShed last sent a ping, and exemptRefilledAt when its token bucket is full again.
 	sheddingPingAt, exemptRefilledAt sched.Instant
 	// lastArrivalAt is when the latest reply, ping or heartbeat of any peer arrived, and silenceEndedAt when one last followed minSilenceDuration without any.
@@ -180,7 +191,7 @@ func (c *Client) GetBaseRoundTrip() time.Duration {
 	return c.baseRoundTrip
 }
 
-// MarkLate records that peer answers pings, but has not answered a request that needs its disk in time. The mark lasts DownTimeout.
+// MarkLate records that peer answers pings, but has not answered a request that needs its disk or its uplink in time. The mark lasts DownTimeout.
 func (c *Client) MarkLate(peer *identity.Member) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -209,6 +220,18 @@ func (c *Client) Send(peer *identity.Member, class transport.Class, request tran
 	if c.tryShed(peer, wire.Method(request.Kind), sentAt) {
 		done(Reply{Peer: peer, Message: wire.StatusNoReply.NewReply(), Err: errShed})
 		return
+	}
+	if bodySize := int64(len(request.Body)); class == transport.ClassWrite && bodySize > 0 && c.GetHealth(peer).IsStalled {
+		if c.stalledWriteBytes.Add(bodySize) > maxStalledWriteBytes {
+			c.stalledWriteBytes.Add(-bodySize)
+			done(Reply{Peer: peer, Message: wire.StatusNoReply.NewReply(), Err: errStalledWritesFull})
+			return
+		}
+		deliver := done
+		done = func(reply Reply) {
+			c.stalledWriteBytes.Add(-bodySize)
+			deliver(reply)
+		}
 	}
 	c.mutex.Lock()
 	health := c.getHealth(peer)
@@ -293,7 +316,7 @@ func (c *Client) observeReply(health *peerHealth, method wire.Method, class tran
 		c.sampleBaseRoundTrip(health, elapsed, now)
 	}
 	if health.idleRoundTrip.canMeasureDelay(elapsed) {
-		c.observeQueueing(elapsed-health.idleRoundTrip.duration, now)
+		c.observeReplyDelay(elapsed-health.idleRoundTrip.duration, isControlMethod(method), now)
 	}
 	if c.noteArrival(now); isControlMethod(method) {
 		c.sampleQueueDelay(health, elapsed, now)

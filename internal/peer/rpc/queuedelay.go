@@ -91,6 +91,18 @@ func (c *Client) observeQueueing(delay time.Duration, now sched.Instant) {
 	}
 }
 
+// observeReplyDelay is observeQueueing for a reply. Timeouts alone cannot tell a queue from a one-way cut, so the next reply decides:
+// one without a delay takes back what they have added. The delay of a request that needs work may be that work, and decides nothing.
+// The caller holds the mutex.
+func (c *Client) observeReplyDelay(delay time.Duration, isControl bool, now sched.Instant) {
+	if delay <= toleratedQueueDelay {
+		c.queueDelay, c.unconfirmedDelay, c.promptReplyAt = max(c.queueDelay-c.unconfirmedDelay, 0), 0, now
+	} else if isControl {
+		c.unconfirmedDelay, c.promptReplyAt = 0, 0
+	}
+	c.observeQueueing(delay, now)
+}
+
 // isControlMethod reports whether a request of method needs no work, so that the time to its reply is that of the queues.
 func isControlMethod(method wire.Method) bool {
 	return method == wire.MethodPing || method == wire.MethodHeartbeat
@@ -129,10 +141,11 @@ func (c *Client) noteArrival(now sched.Instant) {
 
 // sampleTimeout takes the timeout of such a request for a late reply, if a request of the peer has arrived meanwhile: that one is neither down nor cut off.
 // A queue that exceeds the timeouts gives no other sample. A request from before the end of a silence may have been lost in a partition, and is none.
-// The caller holds the mutex.
+// Neither is one that a prompt reply has overtaken, because only the link to its own peer can have held it. The caller holds the mutex.
 func (c *Client) sampleTimeout(health *peerHealth, sentAt, now sched.Instant) {
-	if health.lastRequestAt > sentAt && sentAt >= c.silenceEndedAt {
-		c.queueDelay += (min(now.Sub(sentAt), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+	if health.lastRequestAt > sentAt && sentAt >= c.silenceEndedAt && c.promptReplyAt <= sentAt {
+		change := (min(now.Sub(sentAt), 2*c.queueDelay+toleratedQueueDelay) - c.queueDelay) / 16
+		c.queueDelay, c.unconfirmedDelay = c.queueDelay+change, max(c.unconfirmedDelay+change, 0)
 		c.observeQueueing(sched.Forever, now)
 	}
 }
