@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -57,6 +58,16 @@ func (t *Ticket) TryHedge() (isAllowed bool) {
 			l.hedged = t
 		}
 		isAllowed = t.linkBytes == 0 || l.hedged == t
+	})
+	return isAllowed
+}
+
+// TryExclusiveHedge is TryHedge for a message that has left the link, whose lateness no other message can show. Only one at a time may.
+func (t *Ticket) TryExclusiveHedge() (isAllowed bool) {
+	l := t.link
+	t.update(func(sched.Instant) {
+		l.hedged = cmp.Or(l.hedged, t)
+		isAllowed = l.hedged == t
 	})
 	return isAllowed
 }

@@ -25,9 +25,13 @@ import (
 const (
 	// forwardingMemberCount is the network size up to which a node can keep a connection to every member.
 	forwardingMemberCount = 200
-	// maxForwardCount bounds the forwarded attempts of one write.
-	maxForwardCount      = 2
+	// maxForwardCount bounds the forwarded attempts of one write, and the forwarders of one attempt. One of so many members is not faulty.
+	maxForwardCount = quorum.MaxMissing + 1
+	// A write is hedged after minForwardHedgeDelay if its forwarder is silent, and after minRunningHedgeDelay if that has reported it.
 	minForwardHedgeDelay = 50 * time.Millisecond
+	minRunningHedgeDelay = 500 * time.Millisecond
+	// hedgeRetryInterval is the time after which a write whose hedge was not allowed asks again.
+	hedgeRetryInterval = 100 * time.Millisecond
 	// forwardTimeout leaves the entry node the time for one attempt of its own.
 	forwardTimeout = RequestTimeout - firstAttemptTimeout
 )
@@ -54,29 +58,37 @@ func (s *Writer) forwardWrite(item record.Record, deadline sched.Instant) ([]wir
 		return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
 	}
 	defer ticket.Close()
-	receipts, err := s.tryForwarders(item, deadline, func(*identity.Member, *flow.Ticket) func() bool { return ticket.TryHedge })
+	receipts, err := s.tryForwarders(item, deadline, func(*identity.Member, *flow.Ticket) func(bool) bool {
+		return func(bool) bool { return ticket.TryHedge() }
+	})
 	if len(receipts) >= quorum.Write {
 		ticket.Complete()
 	}
 	return receipts, err
 }
 
-// hedgePolicy is called once a write has been sent to forwarder. tryHedge reports whether that write, which is late, may go to a second member.
-type hedgePolicy func(forwarder *identity.Member, uplinkTicket *flow.Ticket) (tryHedge func() bool)
+// hedgePolicy is called once a write has been sent to forwarder. tryHedge reports whether that write, which is late, may go to a further member.
+// hasArrived states that a forwarder has reported the write.
+type hedgePolicy func(forwarder *identity.Member, uplinkTicket *flow.Ticket) (tryHedge func(hasArrived bool) bool)
 
 // probeForwarder is the hedgePolicy of large records, whose transfer can outlast the hedge delay. A ping overtakes the record,
-// so only a forwarder that has not answered it gets a hedge.
-func (s *Writer) probeForwarder(forwarder *identity.Member, uplinkTicket *flow.Ticket) (tryHedge func() bool) {
+// so until the record has arrived, only a forwarder that has not answered the ping gets a hedge.
+func (s *Writer) probeForwarder(forwarder *identity.Member, uplinkTicket *flow.Ticket) (tryHedge func(hasArrived bool) bool) {
 	var hasAnswered atomic.Bool
 	s.Client.Send(forwarder, transport.ClassControl, wire.MethodPing.NewRequest(), firstAttemptTimeout, func(reply rpc.Reply) {
 		hasAnswered.Store(reply.GetStatus() != wire.StatusNoReply)
 	})
-	return func() bool { return !hasAnswered.Load() && uplinkTicket.TryHedge() }
+	return func(hasArrived bool) bool {
+		if hasArrived {
+			return uplinkTicket.TryExclusiveHedge()
+		}
+		return !hasAnswered.Load() && uplinkTicket.TryHedge()
+	}
 }
 
 // tryForwarders tries another member after a stalled or overloaded one or a view mismatch, because a direct write would cost up to 7 handshakes.
 func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepareHedge hedgePolicy) ([]wire.Receipt, error) {
-	var overloaded *identity.Member
+	var overloaded []*identity.Member
 	for range maxForwardCount {
 		view := s.Membership.GetLocalState().View
 		if !s.shouldForward(view, item) {
@@ -84,8 +96,10 @@ func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepa
 		}
 		group := view.Ring.FindGroup(item.Key)
 		members, _ := s.RankMembers(view.GetMembers(group))
-		if members[0] == overloaded {
-			members = append(members[1:], overloaded)
+		for _, refuser := range overloaded {
+			if index := slices.Index(members, refuser); index >= 0 {
+				members = append(slices.Delete(members, index, index+1), refuser)
+			}
 		}
 		ticket, err := s.uplink.AdmitMessage(len(item.Data), getAdmissionDeadline(deadline))
 		if err != nil {
@@ -104,11 +118,11 @@ func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepa
 		}
 		tableSync := s.Membership.SyncTableOnMismatch(reply)
 		switch {
-		case reply.GetStatus() == wire.StatusNoCredit && overloaded != nil:
+		case reply.GetStatus() == wire.StatusNoCredit && len(overloaded) == quorum.MaxMissing:
 			return nil, fmt.Errorf("%w: %d members of its group have refused to forward it, because their links or the group's disks are overloaded",
 				api.ErrBusy, maxForwardCount)
 		case reply.GetStatus() == wire.StatusNoCredit:
-			overloaded = reply.Peer
+			overloaded = append(overloaded, reply.Peer)
 		case tableSync != nil:
 			tableSync.Wait(maxRetryDelay)
 		case !s.Client.GetHealth(reply.Peer).IsStalled:
@@ -150,44 +164,78 @@ func (s *Writer) handleForwardedWrite(view *membership.View, group placement.Gro
 
 // callForwarders sends header and data to the first of members, and returns the first reply. It also goes to the second member
 // if the first neither replies nor reports that it has the record, because noticing a paused forwarder takes 200 ms or more.
+// A forwarder that has the record may have a slow uplink, so a write that stays unanswered goes to up to maxForwardCount members.
 func (s *Writer) callForwarders(members []*identity.Member, header wire.Write, data []byte, ticket *flow.Ticket, deadline sched.Instant, prepareHedge hedgePolicy) rpc.Reply {
-	request := buildWholeWrite(header, data)
+	request, startedAt := buildWholeWrite(header, data), s.Runtime.Now()
 	var runningCount atomic.Int32
+	var reportedAt atomic.Int64 // The first report, or zero.
 	request.OnSlowHandler = func(isRunning bool) {
 		if isRunning {
 			runningCount.Add(1)
+			reportedAt.CompareAndSwap(0, int64(s.Runtime.Now()))
 			ticket.Complete() // The forwarder admits the record to its own link.
 		} else {
 			runningCount.Add(-1)
 		}
 	}
-	// Under overload, a second request for a forwarder that is merely slow would double the load. So both waits follow the usual latency.
+	// Under overload, a second request for a forwarder that is merely slow would double the load. So all waits follow the usual latency.
 	lateDelay := 4 * s.Client.GetWriteLatency()
 	timeout, hedgeDelay := min(max(retryTimeout, lateDelay), RequestTimeout/3), max(minForwardHedgeDelay, lateDelay)
+	runningHedgeDelay := min(max(minRunningHedgeDelay, lateDelay), RequestTimeout/3)
 	fanout := s.Client.NewFanout(transport.ClassWrite, RequestTimeout)
 	fanout.Send(members[0], request)
 	tryHedge := prepareHedge(members[0], ticket)
-	hedgeDelay += s.estimateDialTime(members[0])
-	if len(members) > 1 && hedgeDelay < timeout {
-		if reply, ok := fanout.ReceiveUnlessStalled(hedgeDelay); ok {
+	dialTime := s.estimateDialTime(members[0])
+	hedgeDelay += dialTime
+	unasked, sentAt := slices.Clone(members[1:]), startedAt
+	sendHedge := func() {
+		header.SilentForwarder = new(members[0].Position())
+		request.Header = buildWholeWrite(header, nil).Header
+		index := max(slices.IndexFunc(unasked, func(member *identity.Member) bool { return !s.Client.GetHealth(member).IsLate }), 0)
+		fanout.Send(unasked[index], request)
+		unasked, sentAt = slices.Delete(unasked, index, index+1), s.Runtime.Now()
+	}
+	if len(unasked) > 0 && hedgeDelay < timeout {
+		if reply, ok := fanout.ReceiveUnlessStalled(min(hedgeDelay, deadline.Sub(startedAt))); ok {
 			return reply
 		}
-		if runningCount.Load() == 0 && tryHedge() || s.Client.GetHealth(members[0]).IsStalled {
-			header.SilentForwarder = new(members[0].Position())
-			request.Header = buildWholeWrite(header, nil).Header
-			fanout.Send(members[1], request)
+		if runningCount.Load() == 0 && tryHedge(false) || s.Client.GetHealth(members[0]).IsStalled {
+			sendHedge()
 		}
-		timeout -= hedgeDelay
 	}
-	for ; timeout > 0; timeout = fanout.LimitOptionalWait(min(firstAttemptTimeout, deadline.Sub(s.Runtime.Now()))) {
-		if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {
+	var overdue []*identity.Member
+	for timeoutAt := min(startedAt.Add(timeout), deadline); ; {
+		wakeAt, canHedge := timeoutAt, len(unasked) > 0 && fanout.CountPending() < maxForwardCount
+		if canHedge {
+			wakeAt = min(wakeAt, max(sentAt.Add(runningHedgeDelay), s.Runtime.Now().Add(hedgeRetryInterval)))
+		}
+		if reply, ok := fanout.ReceiveUnlessStalled(wakeAt.Sub(s.Runtime.Now())); ok {
+			if reply.GetStatus() == wire.StatusOK && reply.Elapsed < runningHedgeDelay { // The group is prompt, so the earlier forwarders are the cause.
+				for _, forwarder := range overdue {
+					s.Client.MarkLate(forwarder)
+				}
+			}
 			return reply
 		}
-		if runningCount.Load() == 0 {
-			break
+		now, areAllStalled, areAllLate := s.Runtime.Now(), true, true
+		for _, forwarder := range fanout.ListPending() {
+			health := s.Client.CheckHealth(forwarder, transport.ClassWrite, startedAt)
+			areAllStalled, areAllLate = areAllStalled && health.IsStalled, areAllLate && (health.IsLate || health.IsStalled)
+		}
+		if areAllStalled || now >= deadline || now >= timeoutAt && runningCount.Load() == 0 {
+			return rpc.Reply{Peer: members[0], Message: wire.StatusNoReply.NewReply()}
+		} else if now >= timeoutAt {
+			timeoutAt = min(now.Add(firstAttemptTimeout), deadline)
+		}
+		// Each copy for the group may take as long as the first hop did, so busy links and processors cause no hedge.
+		arrivedAt := sched.Instant(reportedAt.Load()).Add(-transport.ProgressInterval)
+		isOverdue := reportedAt.Load() != 0 && now.Sub(arrivedAt) >= quorum.GroupSize*(arrivedAt.Sub(startedAt)-dialTime)
+		// TryRepeat charges the further copy to the uplink.
+		if canHedge && now.Sub(sentAt) >= runningHedgeDelay && (areAllLate || isOverdue && tryHedge(true)) && ticket.TryRepeat() {
+			overdue = slices.Clone(fanout.ListPending())
+			sendHedge()
 		}
 	}
-	return rpc.Reply{Peer: members[0], Message: wire.StatusNoReply.NewReply()}
 }
 
 // shouldForward is false if the node writes item directly.

@@ -45,6 +45,8 @@ func (s *peerClient) RankMembers(members []*identity.Member) (ranked []*identity
 		score := (health.Delay + time.Millisecond) / 256 * (256 + time.Duration(factors[index%len(factors)]))
 		if health.IsStalled || health.IsSuspect {
 			score += time.Hour
+		} else if health.IsLate {
+			score += time.Minute
 		}
 		if s.Client.IsConnected(member) {
 			connectedCount++
