@@ -53,7 +53,7 @@ The audit was valid: 523,273 deletions, 99.6% of them with a verified group. It 
 
 ## Causes
 
-A model that did not write the code traced these on one machine. None is fixed yet, apart from the congestion signal ([K136](../bugs/k136-congestion-among-many-peers.md)).
+A model that did not write the code traced these on one machine. The congestion signal is fixed ([K135](../bugs/k135-one-way-cut-counts-as-congestion.md), [K136](../bugs/k136-congestion-among-many-peers.md)), and [the others](../bugs/k130-k137-at-the-limits.md) have tests.
 
 | | Cause |
 | --- | --- |

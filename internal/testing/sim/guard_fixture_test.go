@@ -46,9 +46,13 @@ func runGuardTest(t *testing.T, name string, memberCount int, script func(*guard
 }
 
 func newGuardFixture(s *simulation, memberCount int) *guardFixture {
+	return newGuardFixtureWithHour(s, memberCount, time.Minute)
+}
+
+func newGuardFixtureWithHour(s *simulation, memberCount int, hour time.Duration) *guardFixture {
 	s.startRound()
 	s.drawSettings()
-	s.networkFile.Hour, s.tuning = identity.Duration(time.Minute), node.Tuning{}
+	s.networkFile.Hour, s.tuning = identity.Duration(hour), node.Tuning{}
 	s.network.Conditions = simnet.Conditions{Delay: time.Millisecond, Jitter: time.Millisecond}
 	for _, position := range placement.SpreadPositions(memberCount) {
 		s.impair(s.admitMember(position))[0].disk.syncLatency = time.Millisecond

@@ -1,0 +1,44 @@
+# K130 to K134 and K137: open bugs at the limits
+
+**Found by** a model that did not write the code, which traced the [run on 1,000 nodes](../decisions/full-size-baseline.md) on one machine.
+They are left to the work on speed, and no fix is attempted here. Each test runs in virtual time, in under a second, and is expected to fail.
+
+## K130: a lagging node receives each member record many times
+
+- **Cause.** Each mismatch of views starts a table exchange, limited only per peer (`membership/exchange.go`). Only a difference of over 192 records is downloaded under a lock. Concurrent merges all verify a record before any stores it.
+- **State.** Open. In an experiment, a bound on the exchanges lowered 1,004 kB to 111 kB, and hardly changed the read p99.
+- **Test.** `TestKnownBugConcurrentExchangesRepeatRecords`: 7 exchanges receive 840 records to store 120. One exchange is the control.
+
+## K131: background work does not yield the processor
+
+- **Cause.** The governor limits bytes, starts at 16 GiB/s and never goes below 24 MiB/s (`qos/budget.go`), which a starved node does not reach. Gossip, summaries and handshakes bypass it. Read handlers wait behind all of them in Go's run queue.
+- **State.** Open. No experiment has passed `join_wave_slows_reads.py`.
+- **Test.** `TestKnownBugBackgroundWorkKeepsAScarceProcessor`: beside jobs that the processor limits to 10 MiB/s, every read stays slow. Jobs of 1 GiB/s are the control.
+- **Without a test:** the work that bypasses the governor, and the wait in the run queue. Computation takes no virtual time, so only the timing of real processes shows them.
+
+## K132: reads get 429 on an idle link
+
+- **Cause.** The link's samples include waits for the processor (`flow/window.go`), and each read is charged 64 KiB. The congestion then shrinks the window, which lowers the measured rate further.
+- **State.** Open. Without the shrinking, an experiment still refused 18 of 700 reads.
+- **Test.** `TestKnownBugSchedulingDelayRefusesReads`: with a node's packets delivered every 2 s on unlimited links, 120 of 700 reads are refused. The same reads without the delay are the control.
+
+## K133: most audits count as failed
+
+- **Cause.** The counter includes each wait for a prover that ends without a ready cell (`prune/waits.go`), and failed surveys. Of the audits that did fail, 71% had a prover that was busy at its processor's speed, and 40% one with another member table.
+- **State.** Open. A bound on small audits lowered the failures from 10 to 19% to 3 to 4%, but raised the proved bytes per pruned byte to 5.3, against a test's limit of 2.3.
+- **Test.** `TestKnownBugWaitsCountAsFailedAudits`: 28 failed audits in a minute without any challenge.
+- **Without a test:** the share of busy provers and differing tables. One such failure is correct behaviour. The bug is their rate, which follows from starved processors, and so needs real processes (`audits_fail_in_join_wave.py`).
+
+## K134: an activation needs all its answers in one round
+
+- **Cause.** Each round discarded the replies of earlier ones, and some member is always paused.
+- **State.** Fixed for confirmations, which [keep their replies](lost-members-stay-active.md): `activation_needs_one_round.py` now synchronizes the returner among 204 members in 8.9 s, where 60 s were not enough. `TestConfirmationsOfSeveralRoundsAddUp` shows that.
+  Open for the pings before an activation: `MayActivate` starts a new `pingRound` at each call. Above 200 members it does without a silent member only if that will have the newcomer on its panel and can be evicted, so displaced members that pause in turn keep a newcomer joining. That case follows from the code, and was not run.
+- **Test.** `TestKnownBugPingsOfSeveralRoundsDoNotAddUp`: among 40 members, two sets of 6 are silent in turn, and no round succeeds. A round without silent members is the control.
+
+## K137: false alarms
+
+- **A pause reported a failed disk.** Fixed: `TestPausedProcessIsNoHang`.
+- **One blocked cell fails `/readyz`. Cause.** Readiness is the status's `voting`, which is false while any cell catches up (`node/status.go`), although votes are per cell. A cell with under 3 other sources cannot finish.
+- **State.** Open. A rolling upgrade waits for `/readyz`, so a fix must tell a blocked cell from one that is still catching up.
+- **Test.** `TestKnownBugOneBlockedCellMakesANodeUnready`: a node gives the fifth receipt of an upload, and is not ready. A restart without other faults is the control.
