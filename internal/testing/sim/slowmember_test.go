@@ -137,6 +137,8 @@ func TestBatchReadBypassesASlowUplink(t *testing.T) {
 		elapsed := f.measureBatchRead(entry, records)
 		f.require(batchCount == 1, "the slow holder got %d batches, expected 1", batchCount)
 		f.require(elapsed < time.Second, "ReadRecords took %v, expected under 1s", elapsed)
+		f.measureBatchRead(entry, records)
+		f.require(batchCount == 1, "the slow holder got %d batches, expected only the first", batchCount)
 	})
 }
 
