@@ -33,6 +33,9 @@ func init() {
 		{"returner is not asked", detectByTest("cli/logaudit", "TestMemberThatReturnsBeforeTheNotariesAreReadIsAsked"), []edit{
 			{networkLogs, "len(notaries)+len(failures) > 0", "false"},
 		}},
+		{"checkpoint follows a failed exchange", detectByTest("server/notary", "TestCheckpointAfterAFailedExchangeIsDropped"), []edit{
+			{"server/notary/cache.go", "if syncTable() {", "if syncTable() || true {"},
+		}},
 		{"clean stop reports no head", detectByTest("testing/sim", "TestCleanStopReportsTheHead"), []edit{
 			{"server/node/stop.go", "n.notary.Reporter.Flush()", ""},
 		}},

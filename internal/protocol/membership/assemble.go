@@ -90,7 +90,7 @@ func assembleService(config Config) *Service {
 	*exchanger = tableExchanger{
 		nodeContext: node, state: state, directory: directory, publisher: publisher, gossip: gossip, views: views, merger: merger,
 		revoker: revoker, sealer: sealer,
-		downloadMutex: sched.NewMutex(runtime), exchanges: map[identity.PublicKey][]sched.Signal{},
+		downloadMutex: sched.NewMutex(runtime), exchanges: map[identity.PublicKey][]*exchangeWaiter{},
 	}
 	*tombstones = tombstonePuller{
 		nodeContext: node, directory: directory, publisher: publisher, views: views, merger: merger, disputes: disputes,

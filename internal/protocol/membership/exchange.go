@@ -30,28 +30,39 @@ type tableExchanger struct {
 
 	exchangesMutex sync.Mutex // protects exchanges
 	// exchanges has, for each exchange of tables in progress, the tasks that wait for it.
-	exchanges map[identity.PublicKey][]sched.Signal
+	exchanges map[identity.PublicKey][]*exchangeWaiter
+}
+
+// exchangeWaiter has the result of exchangeTables once done has been notified.
+type exchangeWaiter struct {
+	done       sched.Signal
+	isComplete bool
 }
 
 // SyncTable exchanges member records with peer in both directions, or joins an exchange that is in progress.
 // The returned signal is notified when the exchange has ended. SyncTable never blocks.
 func (e *tableExchanger) SyncTable(peer *identity.Member) sched.Signal {
-	done, publicKey := e.runtime.NewSignal(), peer.Certificate.PublicKey
+	return e.startExchange(peer).done
+}
+
+func (e *tableExchanger) startExchange(peer *identity.Member) *exchangeWaiter {
+	added, publicKey := &exchangeWaiter{done: e.runtime.NewSignal()}, peer.Certificate.PublicKey
 	e.exchangesMutex.Lock()
 	defer e.exchangesMutex.Unlock()
-	if e.exchanges[publicKey] = append(e.exchanges[publicKey], done); len(e.exchanges[publicKey]) == 1 {
+	if e.exchanges[publicKey] = append(e.exchanges[publicKey], added); len(e.exchanges[publicKey]) == 1 {
 		e.runtime.Go(func() {
-			e.exchangeTables(peer)
+			isComplete := e.exchangeTables(peer)
 			e.views.refreshView()
 			e.exchangesMutex.Lock()
 			defer e.exchangesMutex.Unlock()
 			for _, waiter := range e.exchanges[publicKey] {
-				waiter.Notify()
+				waiter.isComplete = isComplete
+				waiter.done.Notify()
 			}
 			delete(e.exchanges, publicKey)
 		})
 	}
-	return done
+	return added
 }
 
 // SyncTableOnMismatch calls SyncTable if reply shows that the peer's table differs, and returns nil otherwise.

@@ -11,21 +11,25 @@ import (
 type NotaryRelay interface {
 	ComputeDigest() uint32
 	ListCheckpoints() []proof.NotaryCheckpoint
-	// MergeCheckpoints takes those of a peer. syncTable, which is nil if that has the same table, starts an exchange with it.
-	MergeCheckpoints(received []proof.NotaryCheckpoint, syncTable func() sched.Signal)
+	// MergeCheckpoints takes those of a peer. syncTable, which is nil if that has the same table, exchanges tables with it and reports whether that has succeeded.
+	MergeCheckpoints(received []proof.NotaryCheckpoint, syncTable func() bool)
 }
 
 // noNotaries is the default NotaryRelay.
 type noNotaries struct{}
 
-func (noNotaries) ComputeDigest() uint32                                          { return 0 }
-func (noNotaries) ListCheckpoints() []proof.NotaryCheckpoint                      { return nil }
-func (noNotaries) MergeCheckpoints([]proof.NotaryCheckpoint, func() sched.Signal) {}
+func (noNotaries) ComputeDigest() uint32                                  { return 0 }
+func (noNotaries) ListCheckpoints() []proof.NotaryCheckpoint              { return nil }
+func (noNotaries) MergeCheckpoints([]proof.NotaryCheckpoint, func() bool) {}
 
 func (h *heartbeater) passNotaryCheckpoints(peer *identity.Member, reply *wire.HeartbeatReply) {
-	var syncTable func() sched.Signal
+	var syncTable func() bool
 	if len(reply.NotaryCheckpoints) > 0 && reply.TableDigest != h.directory.computeTableDigest() {
-		syncTable = func() sched.Signal { return h.exchanger.SyncTable(peer) }
+		syncTable = func() bool {
+			waiter := h.exchanger.startExchange(peer)
+			waiter.done.Wait(sched.Forever)
+			return waiter.isComplete
+		}
 	}
 	h.notaries.MergeCheckpoints(reply.NotaryCheckpoints, syncTable)
 }

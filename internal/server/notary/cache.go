@@ -10,7 +10,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 // Cache has the latest checkpoint of each present notary. Heartbeats spread them. It is safe for concurrent use.
@@ -52,15 +51,16 @@ func (c *Cache) HandleAnnouncement(checkpoint *proof.NotaryCheckpoint) transport
 
 // MergeCheckpoints implements membership.NotaryRelay. After a gap, as at the end of a partition, it first waits for the
 // peer's table: checkpoints spread faster than tables, and a proof that cites one with an older table accuses its pruner.
-func (c *Cache) MergeCheckpoints(received []proof.NotaryCheckpoint, syncTable func() sched.Signal) {
+func (c *Cache) MergeCheckpoints(received []proof.NotaryCheckpoint, syncTable func() bool) {
 	switch {
 	case len(received) == 0 || len(received) > proof.MaxCheckpointCount:
 	case syncTable == nil || !slices.ContainsFunc(received, c.followsGap):
 		c.adoptCheckpoints(received)
 	case c.isSyncing.CompareAndSwap(false, true):
 		c.config.Runtime.Go(func() {
-			syncTable().Wait(sched.Forever)
-			c.adoptCheckpoints(received)
+			if syncTable() { // Otherwise a later heartbeat brings them again.
+				c.adoptCheckpoints(received)
+			}
 			c.isSyncing.Store(false)
 		})
 	}

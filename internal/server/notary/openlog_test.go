@@ -161,7 +161,7 @@ func TestCheckpointAfterAGapWaitsForTheTable(t *testing.T) {
 		return []proof.NotaryCheckpoint{checkpoint.Sign(identity.PublicKey{}, testKey)}
 	}
 	synchronized := sched.System{}.NewSignal()
-	syncTable := func() sched.Signal { return synchronized }
+	syncTable := func() bool { return synchronized.Wait(sched.Forever) }
 	cache.MergeCheckpoints(sign(time.Hour), nil)
 	cache.MergeCheckpoints(sign(time.Hour+testTolerance/2), syncTable)
 	expected := sign(time.Hour + testTolerance + 1)
