@@ -86,21 +86,25 @@ func (e *latencyEstimate) getUpperBound(deviationCount time.Duration) time.Durat
 
 // ReadRecord implements api.Node.
 func (s *Reader) ReadRecord(key record.Key, admit api.AdmitFunc) ([]byte, error) {
-	data, err := s.readRecord(key, admit, false)
+	return s.readForClient(key, admit, s.Runtime.Now())
+}
+
+// readForClient is ReadRecord for a request whose RequestTimeout runs from startedAt.
+func (s *Reader) readForClient(key record.Key, admit api.AdmitFunc, startedAt sched.Instant) ([]byte, error) {
+	data, err := s.readRecord(key, admit, startedAt, false)
 	s.Stage.YieldUplink(len(data))
 	return data, err
 }
 
 // ReadForCheck is ReadRecord for a check or a repair of copies, whose latency must not slow other background work.
 func (s *Reader) ReadForCheck(key record.Key) ([]byte, error) {
-	return s.readRecord(key, api.AdmitAll, true)
+	return s.readRecord(key, api.AdmitAll, s.Runtime.Now(), true)
 }
 
-func (s *Reader) readRecord(key record.Key, admit api.AdmitFunc, isBackground bool) ([]byte, error) {
+func (s *Reader) readRecord(key record.Key, admit api.AdmitFunc, startedAt sched.Instant, isBackground bool) ([]byte, error) {
 	if data, found := s.cache.get(key); found {
 		return data, admit(len(data)) // The response can outlive the cache entry.
 	}
-	startedAt := s.Runtime.Now()
 	for retries := s.newRetrySchedule(startedAt.Add(RequestTimeout)); ; {
 		localState := s.Membership.GetLocalState()
 		read := readAttempt{
@@ -142,7 +146,7 @@ type readAttempt struct {
 	key     record.Key
 	fanout  *rpc.Fanout
 	admit   api.AdmitFunc
-	// startedAt is the start of the first attempt.
+	// startedAt is the start of the request.
 	startedAt sched.Instant
 	// isBackground keeps the attempt's latency from the governor.
 	isBackground bool

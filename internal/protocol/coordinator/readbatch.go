@@ -27,13 +27,14 @@ const (
 // ReadRecords implements api.Batches. Only a single read can show that a record is absent.
 func (s *Reader) ReadRecords(keys []record.Key) []api.ReadOutcome {
 	distinctKeys := slices.Compact(slices.SortedFunc(slices.Values(keys), record.Key.Compare))
+	startedAt := s.Runtime.Now()
 	received := s.requestSmallRecords(distinctKeys)
 	distinct, tasks := make([]api.ReadOutcome, len(distinctKeys)), sched.NewTaskGroup(s.Runtime, len(distinctKeys))
 	for index, key := range distinctKeys {
 		var isReceived bool
 		if distinct[index], isReceived = received[key]; !isReceived {
 			tasks.Go(func() {
-				distinct[index].Data, distinct[index].Err = s.ReadRecord(key, func(size int) error { return checkBatchRecordSize(key, size) })
+				distinct[index].Data, distinct[index].Err = s.readForClient(key, func(size int) error { return checkBatchRecordSize(key, size) }, startedAt)
 			})
 		}
 	}
