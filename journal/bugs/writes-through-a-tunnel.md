@@ -9,3 +9,7 @@
 - **Test.** `TestTunnelNeedsAToken`, `TestLocalCommandFindsTheToken`, `TestOtherListenerGetsNoToken`, and on processes `TestDefaultGatewayNeedsATokenThatCommandsFind`.
 - **Cost.** A local program other than `fenwick` must send a token, and the deposit page asks for one. A command repeats its first requests, and each of its connections takes one more round trip on loopback.
   `leave` and `invite` need `FENWICK_ADMIN_TOKEN` for a node that still runs an earlier release.
+
+## Found in the fix
+
+A tester, a model that did not write the code, showed that a command which met the gateway's limit of requests took it for another program, and never looked for its token again. A 429 is now temporary (`TestBusyGatewayDoesNotEndTheSearchForTheToken`).

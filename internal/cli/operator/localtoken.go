@@ -32,6 +32,8 @@ const (
 var ErrUnprovenListener = errors.New("the listener has not proved that it is the node, so it gets no token: " +
 	"it is another program, or a node that has run since before an upgrade or a change of " + datadir.AdminTokenFile)
 
+var errBusyListener = errors.New("the gateway is at its limit of requests")
+
 // verifyListener fails unless the server of the new connection has token.
 func verifyListener(ctx context.Context, connection net.Conn, token string) error {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
@@ -48,6 +50,9 @@ func verifyListener(ctx context.Context, connection net.Conn, token string) erro
 	}
 	if err != nil {
 		return fmt.Errorf("verify the listener at %s: %w", serverAddress, err)
+	}
+	if response.StatusCode == http.StatusTooManyRequests {
+		return fmt.Errorf("verify the listener at %s: %w", serverAddress, errBusyListener)
 	}
 	expected := tokens.ComputeProof(token, challenge, connection.LocalAddr().String(), serverAddress)
 	if !hmac.Equal([]byte(response.Header.Get(tokens.ProofHeader)), []byte(expected)) {
@@ -115,7 +120,7 @@ func (t *localTokenTransport) RoundTrip(request *http.Request) (*http.Response, 
 		return response, err
 	}
 	authorized, err := t.findTransport(request.Context())
-	if authorized == nil && err == nil {
+	if authorized == nil && (err == nil || response.StatusCode == http.StatusTooManyRequests) {
 		return response, nil
 	}
 	response.Body.Close()
@@ -129,13 +134,13 @@ func (t *localTokenTransport) RoundTrip(request *http.Request) (*http.Response, 
 	return authorized.RoundTrip(repeated)
 }
 
-// findTransport returns nil if this user has no token for the gateway, and an error only if the gateway has not answered.
+// findTransport returns nil if this user has no token for the gateway, and an error only if the gateway has not answered or is busy.
 func (t *localTokenTransport) findTransport(ctx context.Context) (*tokenTransport, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.authorized.Load() == nil && !t.hasNoToken {
 		found, err := t.openTransport(ctx)
-		if _, isTemporary := errors.AsType[*url.Error](err); isTemporary && !errors.Is(err, ErrUnprovenListener) {
+		if _, isTemporary := errors.AsType[*url.Error](err); isTemporary && !errors.Is(err, ErrUnprovenListener) || errors.Is(err, client.ErrBusy) {
 			return nil, err
 		}
 		if t.hasNoToken = err != nil; err == nil {
@@ -146,7 +151,7 @@ func (t *localTokenTransport) findTransport(ctx context.Context) (*tokenTranspor
 }
 
 func (t *localTokenTransport) openTransport(ctx context.Context) (*tokenTransport, error) {
-	gateway, err := client.New(t.gatewayURL)
+	gateway, err := client.New(t.gatewayURL, client.WithRetries(0)) // The caller repeats its request, and so the search.
 	if err != nil {
 		return nil, err
 	}

@@ -95,3 +95,24 @@ func TestOtherListenerGetsNoToken(t *testing.T) {
 		t.Errorf("Leave() = %v, expected ErrUnprovenListener", err)
 	}
 }
+
+func TestBusyGatewayDoesNotEndTheSearchForTheToken(t *testing.T) {
+	local := startLocalNode(t, false)
+	for _, dataDirectory := range []string{"", local.dataDirectory} {
+		connection, err := client.New(local.URL, WithLocalToken(local.URL, dataDirectory), client.WithRetries(0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		local.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, `{"code": "busy", "error": "at the limit"}`, http.StatusTooManyRequests)
+		}))))
+		if _, err := connection.Put(t.Context(), nil); !errors.Is(err, client.ErrBusy) {
+			t.Errorf("Put() at a busy gateway = %v, expected ErrBusy", err)
+		}
+		local.handler.Store(&local.gateway)
+		if _, err := connection.Put(t.Context(), nil); err != nil {
+			t.Errorf("Put() after the overload = %v, expected success", err)
+		}
+		connection.Close()
+	}
+}

@@ -74,31 +74,35 @@ func (w *treeResponse) releaseMemory() {
 }
 
 // runAttempts calls attempt until it ends without a refusal of memory. An attempt keeps blocks only in w.
-// Between attempts the response holds nothing, and waits for twice the refused share, so the number of attempts is logarithmic.
+// Between attempts the response holds nothing, and waits for more than the refused share, so the number of attempts is logarithmic.
 func (w *treeResponse) runAttempts(attempt func() error) error {
 	for {
 		err := attempt()
-		prepaidBytes := min(2*w.getRefusedBytes(), largeReadLimitBytes)
-		if err == nil || prepaidBytes == 0 {
+		refusedBytes := w.getRefusedBytes()
+		if err == nil || refusedBytes == 0 {
 			return err
 		}
 		w.releaseMemory()
-		if err := w.waitForMemory(prepaidBytes); err != nil {
+		if err := w.waitForMemory(refusedBytes); err != nil {
 			return err
 		}
 	}
 }
 
-// waitForMemory replaces the finished download by one with prepaidBytes.
-func (w *treeResponse) waitForMemory(prepaidBytes int) error {
+// waitForMemory replaces the finished download by one with twice refusedBytes if that is free, and otherwise with an eighth more.
+func (w *treeResponse) waitForMemory(refusedBytes int) error {
+	preferredBytes, requiredBytes := min(2*refusedBytes, largeReadLimitBytes), min(refusedBytes+refusedBytes/8, largeReadLimitBytes)
 	timeout := memoryWaitTimeout
 	if w.hasStarted {
 		timeout = blockRetryTimeout
 	}
-	w.budget.addWaitingBytes(prepaidBytes)
-	defer w.budget.addWaitingBytes(-prepaidBytes)
+	w.budget.addWaitingBytes(requiredBytes)
+	defer w.budget.addWaitingBytes(-requiredBytes)
 	return retryUntil(w.request.Context(), timeout, isBusy, func() error {
-		next, err := w.budget.addDownload(w.ResponseWriter, priorityAdmitted, prepaidBytes, decodedLimitBytes)
+		next, err := w.budget.addDownload(w.ResponseWriter, priorityAdmitted, preferredBytes, decodedLimitBytes)
+		if err != nil {
+			next, err = w.budget.addDownload(w.ResponseWriter, priorityAdmitted, requiredBytes, decodedLimitBytes)
+		}
 		if err == nil {
 			w.download = next
 		}

@@ -143,3 +143,17 @@ func TestNewTreeRequestsYieldToWaitingResponses(t *testing.T) {
 	}
 	expectStatus(t, g, newRequest("GET", recordPathPrefix+node.Store(generateBytes(1<<20), 7).String(), nil), 200)
 }
+
+func TestResponseContinuesOnceItsRefusedShareIsFree(t *testing.T) {
+	const refusedBytes, heldBytes = 120 << 20, 48 << 20
+	budget := newReadBudget()
+	started, err := budget.startDownload(httptest.NewRecorder())
+	if err != nil {
+		t.Fatal(err)
+	}
+	started.finish()
+	budget.usedBytes = heldBytes
+	if err := (&treeResponse{download: started, request: newRequest("GET", "/", nil)}).waitForMemory(refusedBytes); err != nil {
+		t.Errorf("waitForMemory(%d) beside %d bytes of other downloads = %v, expected success", refusedBytes, heldBytes, err)
+	}
+}
