@@ -17,3 +17,7 @@
 - **Test.** `failclosed_test.go` and `TestStalledWriterLiftsNoRule` in `server/denylist`, `TestCARHasNoWithheldPath`, `TestInlineBlockIsWithheld`.
 - **Cost.** A removal takes 2 to 3 s instead of up to 0.5 s, and 5 minutes where the node cannot take a lease. A changed file is read twice. With legacy rules, a read computes 7 hashes instead of 2.
 - **Limit.** A download that fails leaves a complete file that is shorter, which nothing tells from an intended edit.
+
+## Found in the fix
+
+A tester, a model that did not write the code, showed two more. A job that installed the same content every few minutes restarted the delay, so a removed rule never ended; only another digest does now. Rules above a `---` line, as after a concatenation, were taken for its YAML header; they are now applied and reported. The tests are `TestRemovedRuleEndsAlthoughTheFileIsInstalledRepeatedly` and `TestRuleInTheHeaderIsAppliedAndReported`.

@@ -143,3 +143,24 @@ func TestOversizedFileIsNotReadAgain(t *testing.T) {
 		t.Errorf("Reload() of an unchanged file made %v allocations, expected no read and the earlier rule", allocationCount)
 	}
 }
+
+func TestRuleInTheHeaderIsAppliedAndReported(t *testing.T) {
+	key := getKey(cidV0)
+	list, err := Parse(key.String() + " reason: court order\nversion: 1\n---\n")
+	if err == nil || !strings.Contains(err.Error(), "line 1") || !list.IsDenied(key, "") {
+		t.Errorf("Parse returned %v and denies the key = %t, expected an error for line 1 and a denial", err, list.IsDenied(key, ""))
+	}
+}
+
+func TestRemovedRuleEndsAlthoughTheFileIsInstalledRepeatedly(t *testing.T) {
+	key := getKey(cidV0)
+	file, now := createFile(t, key.String()+"\n"), time.Now()
+	for elapsed := time.Duration(0); elapsed <= unverifiedCompletionDelay; elapsed += completionDelay / 2 {
+		must(0, os.WriteFile(file.path, nil, 0o600))
+		file.version = fileVersion{} // The timestamps may be coarser than this loop.
+		must(file.Reload(now.Add(elapsed)))
+	}
+	if file.IsDenied(key, "") {
+		t.Error("the removed rule still applies")
+	}
+}

@@ -70,6 +70,8 @@ type File struct {
 	digest   [sha256.Size]byte
 	loadedAt time.Time
 	loadErr  error
+	// changedAt is when a version last had another digest than its predecessor.
+	changedAt time.Time
 	// isVerified is set once the content has been read again, completionDelay after loadedAt.
 	isVerified bool
 }
@@ -137,7 +139,7 @@ func (f *File) Reload(now time.Time) (isChanged bool, err error) {
 			return false, err
 		}
 	}
-	if rules := f.rules.Load(); rules.current != nil && f.loadErr == nil && isComplete(writers, now.Sub(f.loadedAt)) {
+	if rules := f.rules.Load(); rules.current != nil && f.loadErr == nil && isComplete(writers, now.Sub(f.changedAt)) {
 		f.rules.Store(&ruleSet{complete: rules.current})
 		isChanged = true
 	}
@@ -153,6 +155,9 @@ func (f *File) loadVersion(version fileVersion, now time.Time) (isChanged bool, 
 	digest := sha256.Sum256(content)
 	if f.isVerified = version == f.version && digest == f.digest; f.isVerified {
 		return false, nil
+	}
+	if digest != f.digest {
+		f.changedAt = now
 	}
 	f.version, f.digest, f.loadedAt, f.loadErr = version, digest, now, err
 	if err != nil {

@@ -42,7 +42,7 @@ func Parse(content string) (*List, error) {
 	var lineNumber int32
 	if bounds := headerEndPattern.FindStringIndex(content[:min(len(content), maxHeaderBytes)]); bounds != nil {
 		header := content[:bounds[0]]
-		firstErr, lineNumber, content = checkHeader(header), int32(strings.Count(header, "\n")), content[bounds[1]:]
+		firstErr, lineNumber, content = cmp.Or(list.addMisplacedRules(header), checkHeader(header)), int32(strings.Count(header, "\n")), content[bounds[1]:]
 	}
 	for line := range strings.Lines(content) {
 		lineNumber++
@@ -58,6 +58,18 @@ func Parse(content string) (*List, error) {
 		}
 	}
 	return list, firstErr
+}
+
+// addMisplacedRules adds the denying rules that start a line of header, as after a concatenation of two lists, and names the first.
+func (l *List) addMisplacedRules(header string) (firstErr error) {
+	var lineNumber int32
+	for line := range strings.Lines(header) {
+		lineNumber++
+		if words := strings.Fields(line); len(words) > 0 && strings.HasPrefix(line, words[0]) && l.addRule(words[0], decision{lineNumber, true}) == nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("line %d: rule %.200q is in the header; move it below \"---\"", lineNumber, words[0]))
+		}
+	}
+	return firstErr
 }
 
 func checkHeader(text string) error {
