@@ -6,6 +6,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Proofs and pruning
 
 - [Proofs and the prune log](decisions/proofs.md)
+- [Nothing relies on the time of a tombstone](decisions/late-tombstones.md)
 - [Notaries](decisions/notaries.md), and [their review and cost](decisions/notary-review.md)
 - [The second verifier checks network logs from the specification alone](decisions/second-verifier-network-logs.md)
 - [Pruning at the limit of hard disks](decisions/prune-pipeline.md)
@@ -154,6 +155,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Benchmarks
 
 - [The baseline](decisions/baseline.md)
+- [Where the time goes: the main job on 1,000 nodes and 100 machines](decisions/full-size-baseline.md)
 - [Results of the first release](decisions/first-release-results.md)
 - [Measuring returns and joins of full-size records](decisions/full-size-runs.md)
 - [Pruning, uploads and reads against the first release](decisions/release-comparison.md)
@@ -186,7 +188,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 ## Bugs
 
-One entry for each bug. A number such as K12 identifies a bug that was known at 42cce5c.
+One entry for each bug. A number such as K12 identifies a bug that was known at a release.
 
 - [K1: a founder's new address outranked its eviction](bugs/k1-founder-address-outranks-eviction.md)
 - [K2: a new address from a backup outranked a leave](bugs/k2-backup-address-outranks-leave.md)
@@ -303,7 +305,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The Go client waited for ever on a stalled stream](bugs/client-stream-timeout.md)
 - [The client's timeout ended downloads that were making progress](bugs/client-timeout-ends-slow-downloads.md)
 - [A listener stayed closed after a failed accept](bugs/closed-listener.md)
-- [Open: a compaction drops the key lists that it cannot read](bugs/compaction-drops-key-lists.md)
+- [A compaction drops the key lists that it cannot read](bugs/compaction-drops-key-lists.md)
 - [A restart during a leave made most members step back at once](bugs/concurrent-steps-back.md)
 - [404 after a holder with a damaged copy had vouched for evicted ones](bugs/damaged-holder-vouches-for-evictions.md)
 - [The deadline of a deferred copy restarted when the successor was evicted](bugs/deferral-deadline-restarts.md)
@@ -311,7 +313,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Admission took disk latency for a full link](bugs/disk-latency-as-a-full-link.md)
 - [A displaced member was the fifth faulty holder](bugs/displaced-member-counts-as-faulty.md)
 - [A dual-stack member never learned its router's new IPv4 address](bugs/dual-stack-missed-a-new-ipv4-address.md)
-- [Partly open: an emptied group forgot holders behind the 14 nearest members](bugs/emptied-group-forgets-distant-holders.md)
+- [An emptied group forgot holders behind the 14 nearest members](bugs/emptied-group-forgets-distant-holders.md)
 - [A killed emulator blocked every `sync` on its machine](bugs/emulator-deadlock.md)
 - [`Range: bytes=-0` got an invalid 206](bugs/empty-suffix-range.md)
 - [The audit passed although an evicted member could not read its log](bugs/evicted-failed-disk-audit.md)
@@ -342,7 +344,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Home nodes stayed on their relays after one failed hole punch](bugs/hole-punch-not-repeated.md)
 - [Punched holes counted as copies](bugs/holes-counted-as-copies.md)
 - [Homes keep relays that accept no new connections](bugs/homes-keep-undialable-relays.md)
-- [A home returned to two undialable relays every 31 s](bugs/reservations-in-lockstep.md)
+- [K104: a home returned to two undialable relays every 31 s](bugs/reservations-in-lockstep.md)
 - [Hung disks in one group refused uploads to all groups](bugs/hung-disks-block-other-groups.md)
 - [Open: hung disks in one group make a gateway refuse uploads to others](bugs/hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](bugs/incomplete-copy-tombstoned.md)
@@ -491,3 +493,72 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Uploads failed for 19 s after `network recover`](bugs/uploads-fail-after-a-recovery.md)
 - [`voting` was true on a node that gave no absent vote](bugs/voting-without-support.md)
 - [A large write was not retried after a member had needed the whole record](bugs/whole-copy-prevented-a-retry.md)
+- [K103, K105: the mutations filled the disk, and any failure counted as a detection](bugs/k103-mutations-fill-the-disk.md)
+- [K106: exemptions could hide a false alarm](bugs/k106-exemptions-name-their-holders.md)
+- [K107: emptied members completed a cell before they had the snapshot](bugs/k107-emptied-members-outrun-the-snapshot.md)
+- [K108: 404 for the records of a distant holder that the group had not listed](bugs/k108-unlisted-distant-holder.md)
+- [K109: 404 for a record on an evicted disk behind 14 members](bugs/k109-evicted-holder-behind-newcomers.md)
+- [K110: `/v1/check` called a refused upload saved](bugs/k110-check-ignores-write-quorum.md)
+- [K111: a range of a file with both data and links had other bytes](bugs/k111-range-of-a-file-with-data-and-links.md)
+- [K112: a torn copy of a changing file was saved](bugs/k112-changing-file.md)
+- [K113: `import --manifest` destroyed an existing file](bugs/k113-flags-replaced-files.md)
+- [K114: `import` exited 0 for blocks that it had not seen saved](bugs/k114-unsaved-blocks-of-an-import.md)
+- [K115: the deposit page showed green for what it had not checked](bugs/k115-deposit-page.md)
+- [K116: any 5 former members could forge a receipt](bugs/k116-forged-receipts.md)
+- [K117: some saved trees got an invalid receipt, or none](bugs/k117-trees-without-a-valid-receipt.md)
+- [K118: `check` called healthy records low during a join, and `--cid` took the wrong file](bugs/k118-check-during-a-change-of-group.md)
+- [K119: the status believed silent members and space that does not exist](bugs/k119-status-figures.md)
+- [K120: repeated uploads crashed a node with a slow disk](bugs/k120-duplicates-exhaust-threads.md)
+- [K121: concurrent downloads deadlocked on the read budget](bugs/k121-downloads-deadlock-on-the-read-budget.md)
+- [K122: decoding a small block took gigabytes](bugs/k122-decoder-memory.md)
+- [K122, K123: a gateway's connections, headers and listings had no bound](bugs/k123-unbounded-connections-and-listings.md)
+- [K124: a full node deleted records, freed nothing, and lost outcomes](bugs/k124-full-node-frees-nothing.md)
+- [K125: one hung disk delayed each confirmation by 14 s](bugs/k125-confirmation-waits-for-a-hung-disk.md)
+- [K126: the denylist leaked, and blocked unrelated entries](bugs/k126-denylist-leaks.md)
+- [K125, K127: the gateway's own files failed or hung unnoticed](bugs/k127-gateway-files-and-forwarded-ports.md)
+- [K128: valid archives were truncated, refused, or imported but not exportable](bugs/k128-imported-but-not-readable.md)
+- [K129: a second export removed the first one's partial file, and one edited file stopped an export](bugs/k129-exports-that-share-a-directory.md)
+- [K130 to K134 and K137: open bugs at the limits](bugs/k130-k137-at-the-limits.md)
+- [K135: a one-way cut counted as congestion](bugs/k135-one-way-cut-counts-as-congestion.md)
+- [K136: the congestion signal vanished above 4,096 peers](bugs/k136-congestion-among-many-peers.md)
+- [K137, first half: a paused process reported a failed disk](bugs/k137-pause-counts-as-failed-disk.md)
+- [K138: a node without a table named the founders as former holders](bugs/k138-newcomer-names-the-founders.md)
+- [K139: a member that had lost the record of its return revived an old loss](bugs/k139-restored-returner-revives-a-loss.md)
+- [K140: SIGTERM during heavy uploads was an unclean stop](bugs/k140-stop-under-load-is-unclean.md)
+- [Partly open: K141, an undecided cell stopped retirement everywhere](bugs/k141-undecided-cell-stops-retirement.md)
+- [K142: a clean restart after pruning read the store again](bugs/k142-restart-after-pruning-rereads.md)
+- [K143: an interrupted eviction and a leave gave a ring of 6](bugs/k143-repeated-vote-leaves-six.md)
+- [K144: failed uploads got an unmodified node refused for a day](bugs/k144-failed-uploads-and-allowances.md)
+- [K145: duplicates used the allowance during a deferred repair](bugs/k145-duplicates-and-allowances.md)
+- [K146: the recovery of an old network (partly fixed)](bugs/k146-recovery-of-an-old-network.md)
+- [K147: a recovery revoked a running member](bugs/k147-unused-certificate.md)
+- [K148: one `admit` of a6acd1e corrupted an upgraded ledger](bugs/k148-old-binary-corrupts-the-ledger.md)
+- [K149: a restored authority undid an accepted loss, and locked a node out](bugs/k149-restored-authority.md)
+- [K150: a registrar that was revoked as stolen still admitted members](bugs/k150-stolen-registrar.md)
+- [K151: the documented backup omitted three entries](bugs/k151-incomplete-backup.md)
+- [K152: retired members broke the domain rule, and founders had no domain](bugs/k152-retired-members-and-domains.md)
+- [K153: a killed `join` could not be repeated, and `revoke` gave wrong advice](bugs/k153-killed-join-and-wrong-advice.md)
+- [K154: a removed log passed the audit once the notaries had left](bugs/k154-audit-without-notaries.md)
+- [K155: `--strict` passed missing deletions after a clean stop](bugs/k155-stop-reports-no-head.md)
+- [K156: a rolling restart of the notaries left deletions unverified](bugs/k156-notary-restarts.md)
+- [K157: a retired eviction failed every later `fetch --all`](bugs/k157-retired-eviction.md)
+- [K158: audits accused members that changed during them](bugs/k158-honest-members-accused.md)
+- [Refused checks without a token used up the rate limit](bugs/anonymous-checks-livelock.md)
+- [A batch, or an upload with a receipt, exceeded the request timeout](bugs/batches-exceed-the-request-timeout.md)
+- [A node adopted a checkpoint although its table exchange had failed](bugs/checkpoint-after-failed-exchange.md)
+- [Copies for paused members escaped the upload budget](bugs/copies-for-paused-members.md)
+- [One damaged copy of a failed upload raised a lasting loss alarm](bugs/damaged-failed-upload-raises-an-alarm.md)
+- [`network status` counted 5 live copies of records that had none](bugs/emptied-members-count-as-copies.md)
+- [An export never finished at 1.5 Mbit/s or less](bugs/export-times-out-at-one-megabit.md)
+- [A file got its name although its write had failed](bugs/failed-sync-blamed-other-files.md)
+- [Full members with large tables confirm no join (open)](bugs/full-members-with-large-tables.md)
+- [A notary's clock that was briefly ahead froze the audits' member table](bugs/notary-clock-ahead.md)
+- [One read error dropped a node's checkpoints](bugs/read-error-drops-checkpoints.md)
+- [A recovery listed running revoked members as silent](bugs/recovery-lists-running-revoked-members.md)
+- [A restore into its own bag called the bag incomplete](bugs/restore-into-its-own-bag.md)
+- [One restored backup failed every later audit](bugs/restored-backup-fails-audits.md)
+- [Three faults of `export` and `restore` in shared and resumed directories](bugs/shared-and-resumed-output-files.md)
+- [Two slow forwarders delayed uploads by 20 s, and failed them](bugs/slow-forwarders-delay-uploads.md)
+- [One slow holder delayed a batch read by 3.5 s](bugs/slow-holder-delays-batch-reads.md)
+- [100 withheld records stopped every restore](bugs/withheld-records-stop-a-restore.md)
+- [Anyone could write through a tunnel to a default gateway](bugs/writes-through-a-tunnel.md)
