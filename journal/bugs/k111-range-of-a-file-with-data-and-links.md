@@ -9,4 +9,4 @@
 
 ## Found in the fix
 
-A tester, a model that did not write the code, showed that files which `import --car` of aa26e3ce had stored and read no longer read: those with a right `filesize` and absent, wrong or surplus `blocksizes`. The children of such a block are now read in order without skipping, and their sum is checked. `import --car` still refuses new ones, and an export of one cannot resume. More than 16 surplus sizes, or wrong ones with a right sum, remain an error. `TestStoredFileWithOnlyARightTotalIsRead` shows it. The generator of `TestFileWithAWrongSizeFailsBeforeAnyWrongByte` expects a file that only omits a zero size to be read.
+A tester, a model that did not write the code, showed that files which `import --car` of aa26e3ce had stored and read no longer read: those with a right `filesize` and absent, wrong or surplus `blocksizes`. The children of such a block are now read in order without skipping, and their sum is checked. `import --car` still refuses new ones. A second tester then made one range read without end, so skipped content now counts against the limit of a file's overhead (`TestSeekPastChildrenOfUnknownSizeIsBounded`). More than 16 surplus sizes, or wrong ones with a right sum, remain an error. `TestStoredFileWithOnlyARightTotalIsRead` shows it. The generator of `TestFileWithAWrongSizeFailsBeforeAnyWrongByte` expects a file that only omits a zero size to be read.

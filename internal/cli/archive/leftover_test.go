@@ -29,3 +29,23 @@ func TestRerunRemovesTheLeftoverOfAPresentFile(t *testing.T) {
 		}
 	}
 }
+
+func TestArchivedFileIsNoLeftover(t *testing.T) {
+	f := newFixture(t)
+	writeNumberedFiles(1)
+	digest := sha256.Sum256([]byte("0000"))
+	partialPath := fmt.Sprintf("input/%s%x-archived", outputfile.TemporaryPrefix, digest[:8])
+	writeFile(partialPath, "partial")
+	root := f.importPath(t, "input", ImportOptions{})
+	must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"input/0000", partialPath}, putOptions))
+	writeFile("manifest", f.stdout.String())
+	for range 10 { // A rerun may write the file again after it has removed it.
+		must(0, Export(t.Context(), f.gateway, f.resetConsole(), root, "exported"))
+		must(0, Restore(t.Context(), f.gateway, f.resetConsole(), "manifest", restoreOptions))
+		for _, directory := range []string{"exported", "output/input"} {
+			if entries := must(os.ReadDir(directory)); len(entries) != 2 {
+				t.Fatalf("%s has %v, expected both files of the archive", directory, entries)
+			}
+		}
+	}
+}

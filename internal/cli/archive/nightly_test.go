@@ -91,11 +91,13 @@ func TestImportWithParentSendsOnlyChanges(t *testing.T) {
 	writeFile("input/0007", "changed")
 	writeFile("input/sub/large", large+"appended")
 	must(0, os.Rename("input/0008", "input/sub/moved"))
+	var askedCount atomic.Int64
+	f.node.BeforeRead = func(record.Key) error { askedCount.Add(1); return nil }
 	previousCount := f.node.GetWriteCount()
 	root := f.importPath(t, "input", ImportOptions{Parent: "\ufeff " + parent + "\r\n", ManifestPath: "blocks"})
 	// The new blocks are a file, a chunk, its file's root and two directories.
-	if writeCount := f.node.GetWriteCount() - previousCount; writeCount != 5 {
-		t.Errorf("Import wrote %d records, expected 5", writeCount)
+	if writeCount := f.node.GetWriteCount() - previousCount; writeCount != 5 || askedCount.Load() > 307+10 {
+		t.Errorf("Import wrote %d records and read or confirmed %d, expected 5, and at most 10 beside the 307 leaves", writeCount, askedCount.Load())
 	}
 	if expected := f.importPath(t, "input", ImportOptions{ManifestPath: "full"}); root != expected {
 		t.Errorf("with a parent, the CID is %s, expected %s", root, expected)
@@ -105,6 +107,19 @@ func TestImportWithParentSendsOnlyChanges(t *testing.T) {
 	err := Import(t.Context(), f.gateway, f.resetConsole(), "input", ImportOptions{UploadOptions: uploadOptions, Parent: absent})
 	if !errors.Is(err, client.ErrNotFound) || f.stdout.Len() > 0 {
 		t.Errorf("with an absent parent, Import printed %q and returned %v, expected ErrNotFound", &f.stdout, err)
+	}
+}
+
+func TestImportSendsNoBlockOfASmallParent(t *testing.T) {
+	const newCount = 1000
+	f := newFixture(t)
+	writeNumberedFiles(3)
+	parent := f.importPath(t, "input", ImportOptions{})
+	writeNumberedFiles(3 + newCount)
+	previousCount := f.node.GetWriteCount()
+	f.importPath(t, "input", ImportOptions{Parent: parent})
+	if writeCount := f.node.GetWriteCount() - previousCount; writeCount != newCount+1 {
+		t.Errorf("Import wrote %d records, expected the %d new files and their directory", writeCount, newCount)
 	}
 }
 

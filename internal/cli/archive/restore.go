@@ -75,6 +75,7 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	if err != nil {
 		return err
 	}
+	removeLeftovers := output.DeferRemovals()
 	r := &restorer{
 		source: newSource(gateway), output: output, imported: imported, readSlots: semaphore.NewWeighted(int64(max(readCount, 1))), seed: maphash.MakeSeed(),
 	}
@@ -87,6 +88,7 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	isNoted := map[string]bool{"": true}
 	err = readManifest(path, func(entry manifest.Entry) error {
 		outputPath, pathNote := getOutputPath(entry)
+		output.KeepName(outputPath)
 		for _, note := range []string{string(entry.Ambiguity), pathNote} {
 			if !isNoted[note] {
 				isNoted[note] = true
@@ -109,6 +111,9 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 		return context.Cause(ctx)
 	})
 	_ = group.Wait() // The tasks report their own errors.
+	if err == nil {  // Every name of the manifest is known.
+		removeLeftovers()
+	}
 	closeErr := output.Close()
 	err = cmp.Or(context.Cause(ctx), err, closeErr)
 	if r.notFoundCount.Load() > 0 {

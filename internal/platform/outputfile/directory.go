@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,10 @@ type Directory struct {
 	committer  sync.WaitGroup
 	// leftovers has, for each directory that has been written to, a func() leftoverNames.
 	leftovers sync.Map
+	// keptNames has the arguments of KeepName that look like temporary files.
+	keptNames sync.Map
+	// deferredNames is nil unless DeferRemovals was called, and then has the temporary files to remove.
+	deferredNames *sync.Map
 }
 
 // leftoverNames lists temporary files by the result of getTemporaryPrefix.
@@ -197,6 +202,31 @@ func (d *Directory) openResumable(name string) (file *os.File, temporaryName str
 	return createLockedTemporary(d.Root, name)
 }
 
+// KeepName declares name a part of the output, so that it is no leftover although it may be named like one.
+func (d *Directory) KeepName(name string) {
+	if strings.HasPrefix(filepath.Base(name), TemporaryPrefix) {
+		d.keptNames.Store(filepath.Clean(name), true)
+	}
+}
+
+func (d *Directory) isKept(name string) bool {
+	_, isKept := d.keptNames.Load(name)
+	return isKept
+}
+
+// DeferRemovals is for a caller that learns its names one by one. It must precede every other call. No leftover is removed until the
+// caller has passed every name to KeepName, and calls removeDeferred.
+func (d *Directory) DeferRemovals() (removeDeferred func()) {
+	d.deferredNames = &sync.Map{}
+	return func() {
+		for key := range d.deferredNames.Range {
+			if name, _ := key.(string); !d.isKept(name) {
+				d.removeUnlocked(name)
+			}
+		}
+	}
+}
+
 // RemoveLeftovers removes the temporary files that interrupted runs have left for name.
 func (d *Directory) RemoveLeftovers(name string) { d.removeLeftovers(d.listLeftovers(name)) }
 
@@ -208,7 +238,7 @@ func (d *Directory) listLeftovers(name string) []string {
 		getNames, _ = d.leftovers.LoadOrStore(directory, sync.OnceValue(func() leftoverNames { return d.readLeftovers(directory) }))
 	}
 	if names := getNames.(func() leftoverNames)(); len(names) > 0 { //nolint:errcheck // The map has no other type.
-		return names[getTemporaryPrefix(name)]
+		return slices.DeleteFunc(slices.Clone(names[getTemporaryPrefix(name)]), d.isKept)
 	}
 	return nil
 }
@@ -232,17 +262,28 @@ func (d *Directory) readLeftovers(directory string) (names leftoverNames) {
 	return names
 }
 
-// removeLeftovers keeps the files that a running process has locked.
 func (d *Directory) removeLeftovers(temporaryNames []string) {
 	for _, temporaryName := range temporaryNames {
-		file, err := d.Root.OpenFile(temporaryName, os.O_RDWR|syscall.O_NONBLOCK, 0)
-		if err != nil {
-			continue
+		if d.deferredNames != nil {
+			d.deferredNames.Store(temporaryName, true)
+		} else {
+			d.removeUnlocked(temporaryName)
 		}
-		if !errors.Is(lockFile(file), syscall.EWOULDBLOCK) {
-			_ = d.Root.Remove(temporaryName) // A leftover only wastes space.
-		}
-		file.Close()
+	}
+}
+
+// removeUnlocked keeps a file that a running process has locked.
+func (d *Directory) removeUnlocked(temporaryName string) {
+	file, err := d.Root.OpenFile(temporaryName, os.O_RDWR|syscall.O_NONBLOCK, 0) // NFS locks only a file that is open for writing.
+	if errors.Is(err, fs.ErrPermission) {
+		file, err = d.Root.OpenFile(temporaryName, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	}
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if !errors.Is(lockFile(file), syscall.EWOULDBLOCK) {
+		_ = d.Root.Remove(temporaryName) // A leftover only wastes space.
 	}
 }
 

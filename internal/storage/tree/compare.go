@@ -36,7 +36,7 @@ func (e Entry) measureMatchingPrefix(ctx context.Context, local io.Reader) (int6
 }
 
 func (m *prefixMatcher) matchBlock(ctx context.Context, child fileChild, block []byte, depth int) error {
-	node, err := decodeFileNode(child.id, block)
+	node, err := decodeSequentialFileNode(child.id, block)
 	if err == nil {
 		err = child.checkSize(node.size)
 	}
@@ -52,7 +52,7 @@ func (m *prefixMatcher) matchBlock(ctx context.Context, child fileChild, block [
 }
 
 func (m *prefixMatcher) matchLink(ctx context.Context, child fileChild, depth int) error {
-	if key, err := ExtractKey(child.id); err == nil && child.id.Type() == cid.Raw {
+	if key, err := ExtractKey(child.id); err == nil && child.id.Type() == cid.Raw && child.size != unknownSize {
 		err := m.matchBytes(key, child.size)
 		m.overheadBytes += getOverheadBytes(m.buffer.Len(), m.buffer.Len())
 		return err

@@ -136,6 +136,9 @@ func (x *exporter) writeEntry(ctx context.Context, entry Entry, name string, dep
 		return x.onFailure.handleEntryError(name, err)
 	}
 	for _, link := range links {
+		x.output.KeepName(path.Join(name, link.Name))
+	}
+	for _, link := range links {
 		err = cmp.Or(x.startChild(ctx, link, path.Join(name, link.Name), isNew, depth+1), ctx.Err())
 		if err != nil {
 			break

@@ -185,6 +185,9 @@ func (c *fileCursor) readNextBlock(offset int64) (isRead bool, err error) {
 		if err == nil {
 			err = c.pushBlock(child, block)
 		}
+		if child.size == unknownSize && len(c.data) > 0 && c.getDataEnd() <= offset { // Content that is only skipped earns no credit.
+			c.overheadBytes += getBlockCost(len(block)) - getOverheadBytes(len(block), len(c.data))
+		}
 		return err == nil, err
 	}
 }

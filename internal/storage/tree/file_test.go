@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -180,6 +181,23 @@ func TestStoredFileWithOnlyARightTotalIsRead(t *testing.T) {
 			}
 		}
 		file.Close()
+		if matchedBytes := must(must(Resolve(t.Context(), store.fetch, root.Cid())).measureMatchingPrefix(t.Context(), bytes.NewReader(expected))); matchedBytes != 12 {
+			t.Errorf("blocksizes %v: %d bytes of a copy match, expected 12", blockSizes, matchedBytes)
+		}
+	}
+}
+
+func TestSeekPastChildrenOfUnknownSizeIsBounded(t *testing.T) {
+	const chunkCount = 2 * maxBufferedBytes / ChunkBytes
+	store := memoryStore{}
+	root := store.addFileNode(&unixfspb.Data{Filesize: new(uint64(chunkCount * ChunkBytes))}, slices.Repeat([]ipld.Node{store.addRawNode(make([]byte, ChunkBytes))}, chunkCount)...)
+	file := must(must(Resolve(t.Context(), store.fetch, root.Cid())).Open(t.Context()))
+	defer file.Close()
+	if _, err := file.ReadAt(make([]byte, 1), file.Size()-1); !errors.Is(err, ErrInvalid) {
+		t.Errorf("the last byte gave %v, expected ErrInvalid for the skipped content", err)
+	}
+	if count, err := io.Copy(io.Discard, file); err != nil || count != file.Size() {
+		t.Errorf("a whole read returned %d of %d bytes and %v", count, file.Size(), err)
 	}
 }
 
