@@ -22,7 +22,7 @@ The log is now rewritten early while space is short, and a step ends where its o
 
 Every deletion had its outcome. These are single runs on loop devices in memory. With 800,000 records of 100 bytes, ext4 freed 186,864 in 77 s.
 
-**Cost.** Two `statfs` calls for each audit. The node's state has half of the `reserve*` files instead of all. No format changes.
+**Cost.** Two `statfs` calls for each audit. The node's state has half of the `reserve*` files instead of all, which [stalled joins](full-members-with-large-tables.md). No format changes.
 
 **Limits.** A deletion leaves about 80 bytes in the prune log, and frees 89 plus the record's size, so records of a few bytes gain almost nothing. Sizes below 100 bytes are not shown to finish.
 A program that takes each released `reserve*` file at once still blocks the node, which then raises the alarm. `statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.

@@ -12,16 +12,25 @@ import (
 )
 
 // ballastNames lists the parts of the ballast. It is given up one part at a time, because other programs may take each one.
-var ballastNames = []string{"reserve", "reserve.1", "reserve.2", "reserve.3", "reserve.4", "reserve.5", "reserve.6", "reserve.7"}
+var ballastNames = []string{"reserve", "reserve.1", "reserve.2", "reserve.3", replacementPartName, "reserve.4", "reserve.5", "reserve.6", "reserve.7"}
 
 // reclaimPartCount is the number of leading parts that only the work which frees space may give up. They are restored first.
 const reclaimPartCount = 4
+
+const (
+	// replacementPartName is the part whose size follows that of the largest state file. It does not exist while that size is zero.
+	replacementPartName = "reserve.state"
+	// fixedPartCount is the number of the other parts, which have partBytes each.
+	fixedPartCount = 8
+)
 
 // ballast is preallocated files that are unlinked when the filesystem is full. An unlink returns every
 // resource that a write can lack: blocks, an inode, metadata space, and the share of each in the user's quota.
 type ballast struct {
 	fs        vfs.FS
 	partBytes int64
+	// replacementBytes is the size of the part replacementPartName.
+	replacementBytes atomic.Int64
 	// depletionCount rises whenever a part may be missing. restoredCount is its value at the start of the last successful allocation.
 	depletionCount, restoredCount atomic.Int64
 	// userCount is the number of retries and restorations in progress. A restoration starts only at zero.
@@ -34,10 +43,37 @@ func computePartBytes(capacityBytes int64, canPunchHoles bool) int64 {
 	if !canPunchHoles {
 		minBytes = 32 << 20 // A compaction must copy the live records of a whole extent before that is freed.
 	}
-	return vfs.RoundUp(min(max(capacityBytes/1024, minBytes), capacityBytes/32, 64<<20) / int64(len(ballastNames)))
+	return vfs.RoundUp(min(max(capacityBytes/1024, minBytes), capacityBytes/32, 64<<20) / fixedPartCount)
 }
 
-func (b *ballast) getSizeBytes() int64 { return b.partBytes * int64(len(ballastNames)) }
+func (b *ballast) getSizeBytes() int64 { return b.partBytes*fixedPartCount + b.replacementBytes.Load() }
+
+func (b *ballast) getPartBytes(name string) int64 {
+	if name == replacementPartName {
+		return b.replacementBytes.Load()
+	}
+	return b.partBytes
+}
+
+// computeReplacementBytes returns what a copy of fileBytes needs beyond half of the state's fixed parts, as a multiple of partBytes.
+func (b *ballast) computeReplacementBytes(fileBytes int64) int64 {
+	stepBytes := max(b.partBytes, vfs.BlockSize)
+	missingBytes := max(fileBytes-(fixedPartCount-reclaimPartCount)*b.partBytes/2, 0)
+	return (missingBytes + stepBytes - 1) / stepBytes * stepBytes
+}
+
+// resizeReplacementPart sets replacementBytes. Unlike a restoration, it refuses no concurrent write while the filesystem has space.
+func (b *ballast) resizeReplacementPart(sizeBytes int64) {
+	b.replacementBytes.Store(sizeBytes)
+	if sizeBytes == 0 {
+		_ = b.fs.Remove(replacementPartName) // A remaining file is only more ballast, which the next start counts.
+		return
+	}
+	// An incomplete ballast is left to restore, which allocates the parts for reclamation first.
+	if b.restoredCount.Load() != b.depletionCount.Load() || vfs.IsNoSpace(b.allocatePart(replacementPartName)) {
+		b.depletionCount.Add(1)
+	}
+}
 
 func (b *ballast) allocate() error {
 	depletionCount := b.depletionCount.Add(1)
@@ -52,15 +88,19 @@ func (b *ballast) allocate() error {
 
 // allocatePart completes the part name. It gets its full size last.
 func (b *ballast) allocatePart(name string) error {
+	partBytes := b.getPartBytes(name)
+	if partBytes == 0 {
+		return nil
+	}
 	info, err := vfs.RetryLookup(b.fs.Stat, name)
-	if err == nil && info.Size == b.partBytes && info.AllocatedBytes >= b.partBytes {
+	if err == nil && info.Size == partBytes && info.AllocatedBytes >= partBytes {
 		return nil
 	}
 	if isConfinedToEntry(err) && !errors.Is(err, fs.ErrNotExist) {
 		return nil // A damaged inode cannot be replaced, and the other parts remain.
 	}
 	var file vfs.File
-	if err == nil && info.Size <= b.partBytes {
+	if err == nil && info.Size <= partBytes {
 		file, err = b.fs.Open(name)
 	}
 	if err != nil || file == nil {
@@ -70,7 +110,7 @@ func (b *ballast) allocatePart(name string) error {
 		return err
 	}
 	if err = file.ReserveMetadata(b.partBytes / 2); err == nil {
-		err = file.Allocate(b.partBytes)
+		err = file.Allocate(partBytes)
 	}
 	return errors.Join(err, file.Close())
 }
@@ -100,7 +140,7 @@ func (b *ballast) measureAvailable() int64 {
 	availableBytes := min(freeBytes, b.partBytes)
 	for _, name := range ballastNames {
 		info, _ := b.fs.Stat(name) // A missing or damaged part returns no space.
-		availableBytes += min(info.AllocatedBytes, b.partBytes)
+		availableBytes += min(info.AllocatedBytes, b.getPartBytes(name))
 	}
 	return availableBytes
 }

@@ -54,6 +54,10 @@ func Open(fs vfs.FS, capacityBytes int64) (*Account, error) {
 	}
 	reserveBytes := min(max(capacityBytes/64, 8<<20), capacityBytes/8, 1<<30)
 	account := &Account{ballast: ballast{fs: fs, partBytes: computePartBytes(capacityBytes, fs.CanPunchHoles())}}
+	// On a full filesystem, the start needs the part that the previous process has left.
+	if info, err := vfs.RetryLookup(fs.Stat, replacementPartName); err == nil {
+		account.ballast.replacementBytes.Store(info.Size)
+	}
 	account.usedBytes = usedBytes + account.ballast.getSizeBytes()
 	account.limits[PriorityRepair] = capacityBytes - reserveBytes
 	account.limits[PriorityClient] = account.limits[PriorityRepair] - capacityBytes/20
@@ -111,6 +115,11 @@ func (a *Account) Reserve(priority Priority, bytes int64) error {
 			return err
 		}
 	}
+	return a.chargeBytes(priority, bytes)
+}
+
+// chargeBytes is Reserve without regard to the ballast.
+func (a *Account) chargeBytes(priority Priority, bytes int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if limit := a.limits[priority]; bytes > limit-a.usedBytes {

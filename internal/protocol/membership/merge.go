@@ -58,6 +58,7 @@ func (m *recordMerger) storeMember(member *identity.Member) bool {
 	if localState == nil { // The table is being loaded.
 		return true
 	}
+	m.state.limitUnsavedChanges()
 	m.grants.countRemoval(member, previous)
 	snapshot, tenure := &m.directory.table.Retirement.Snapshot, membertable.GetTenure(member)
 	if snapshot.Retires(tenure) || member.Position() == m.position && snapshot.Omits(tenure) {

@@ -19,6 +19,8 @@ const (
 	minSaveInterval, maxSaveInterval = time.Second, 5 * time.Second
 	// The table file is rewritten once the log exceeds twice its size, within these bounds.
 	minLogLimitBytes, maxLogLimitBytes = 32 << 10, 8 << 20
+	// maxUnsavedChangeCount changes do not wait for the periodic save. The ballast covers only saved members, and the filesystem may fill meanwhile.
+	maxUnsavedChangeCount = 256
 )
 
 // stateSource supplies what a stateStore saves.
@@ -84,6 +86,13 @@ func (s *stateStore) load() ([]statefile.State, []lease.MemberID, error) {
 
 // noteChange makes the next periodic save or saveChanges write. The caller holds the lock under which takeChanges reads the change.
 func (s *stateStore) noteChange() { s.changeCount.Add(1) }
+
+// limitUnsavedChanges requests a save if maxUnsavedChangeCount changes are unsaved.
+func (s *stateStore) limitUnsavedChanges() {
+	if s.changeCount.Load()-s.savedChangeCount.Load() >= maxUnsavedChangeCount {
+		s.requestSave()
+	}
+}
 
 // noteRemoval marks the latest change as the end of an incarnation.
 func (s *stateStore) noteRemoval() { s.lastRemovalChangeCount.Store(s.changeCount.Load()) }
@@ -162,6 +171,7 @@ func (s *stateStore) saveBefore(unpublished membertable.SavedMember, publish fun
 // a failure, so that no entry ever follows a torn one. The caller holds mutex.
 func (s *stateStore) saveState(shouldRewrite bool, unpublished ...membertable.SavedMember) error {
 	s.attemptCount, s.attemptedAt = s.attemptCount+1, s.runtime.Now()
+	defer func() { s.tableFile.PrepareReplacement(s.logFile.LogEnd) }()
 	changeCount, isLogReusable := s.changeCount.Load(), shouldRewrite && s.generation != 0
 	if !shouldRewrite && s.generation != 0 {
 		state := s.source.takeChanges(false)

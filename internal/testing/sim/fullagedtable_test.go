@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -9,10 +8,10 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
-// A member confirms a take-over only once it has saved its table, and on a full filesystem that may use only half of its reserve, here 256 KiB.
-func TestKnownBugFullMembersWithLargeTablesConfirmNoJoin(t *testing.T) {
+// A member confirms a take-over only once it has saved its table, which here exceeds the 256 KiB of the fixed reserve files for state.
+func TestFullMembersWithLargeTablesConfirmAJoin(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "full-members-with-large-tables", groupSize, func(f *guardFixture) error {
+	runGuardTest(t, "full-members-with-large-tables", groupSize, func(f *guardFixture) {
 		for page := range 24 {
 			var gossip wire.Gossip
 			for index := range injectionPageSize {
@@ -33,9 +32,6 @@ func TestKnownBugFullMembersWithLargeTablesConfirmNoJoin(t *testing.T) {
 			fs.SetLimit(math.MaxInt64)
 		}
 		f.checkConvergence()
-		if status.Synchronized {
-			return nil
-		}
-		return fmt.Errorf("%v is not synchronized until the others have space: %s", newcomer, status.NotSynchronizedReason)
+		f.require(status.Synchronized, "%v is not synchronized until the others have space: %s", newcomer, status.NotSynchronizedReason)
 	})
 }

@@ -38,6 +38,11 @@ func (f *File) ReplaceContent(content []byte) error {
 	return f.account.ReplaceFile(f.fs, f.Name, content, &f.Size)
 }
 
+// PrepareReplacement keeps the space that ReplaceContent needs on a full filesystem once the file has grown by growthBytes. It is for one file only.
+func (f *File) PrepareReplacement(growthBytes int64) {
+	f.account.PrepareReplacement(f.Size + growthBytes)
+}
+
 // Open opens the file, which must exist.
 func (f *File) Open() (vfs.File, error) { return f.fs.Open(f.Name) }
 

@@ -1,0 +1,13 @@
+package mutation
+
+func init() {
+	const replace = "platform/quota/replace.go"
+	byQuota := func(name string) detector { return detectByTest("platform/quota", name) }
+	registerMutations("replacement", []mutation{
+		{"a copy cannot borrow the reserve", byQuota("TestGrowingFileIsReplacedOnAFullFilesystem"), []edit{{replace, "err = a.RetryToReclaim(write)", "err = a.RetryWithReserve(write)"}}},
+		{"the ballast does not follow the file", byQuota("TestGrowingFileIsReplacedOnAFullFilesystem"), []edit{{replace, "a.ballast.resizeReplacementPart(sizeBytes)", ""}}},
+		{"growth takes the reserve for reclamation", byQuota("TestGrowthOfAFileCannotTakeTheReserveForReclamation"), []edit{
+			{replace, " && newBytes-oldBytes <= max(s.UnreservedBytes, 0)", ""},
+		}},
+	})
+}
