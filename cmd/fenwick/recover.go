@@ -126,7 +126,7 @@ func importNetworkLogs(
 		if !slices.Contains(notaries, member.PublicKey) || !slices.ContainsFunc(reports, isReported) {
 			continue
 		}
-		positions, err := logaudit.FetchLoggedMembers(command.Context(), connection, member.Position, issuer.GetNetwork())
+		positions, err := logaudit.FetchLoggedMembers(command.Context(), connection, member, issuer.GetNetwork())
 		if err != nil {
 			command.PrintErrf("The ledger is not compared with the network log of notary %s: %v\n", member.Position, err)
 		}

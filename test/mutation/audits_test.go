@@ -25,7 +25,16 @@ func init() {
 			{networkLogs, "!notary.listing.IsNotaryStopped && ", ""},
 		}},
 		{"lost leave counts as an eviction", detectByTest("cli/logaudit", "TestRetiredEvictionIsNoLostLeave"), []edit{
-			{networkLogs, "state != networklog.StateLeaving && ", "state != networklog.StateAbsent && "},
+			{networkLogs, "previous == networklog.StateJoining", "previous == networklog.StateLeaving"},
+		}},
+		{"unrecorded departure counts as an eviction", detectByTest("cli/logaudit", "TestDepartureThatNoNotaryHasRecordedIsNoEviction"), []edit{
+			{networkLogs, "previous == networklog.StateJoining", "previous == networklog.StateAbsent"},
+		}},
+		{"short leave has no leaving entry", detectByTest("server/notary", "TestEveryLeaveHasALeavingEntry"), []edit{
+			{"server/notary/openlog.go", "next.State == identity.StateDeparted &&", "false &&"},
+		}},
+		{"recovery reads the log of another notary", detectByTest("cli/logaudit", "TestLoggedMembersComeFromTheLatestOwnLog"), []edit{
+			{networkLogs, "id.Notary != l.PublicKey", "id.StartedAt < 0"},
 		}},
 		{"retired eviction counts as a leave", detectByTest("cli/logaudit", "TestRetiredEvictionIsNoLostLeave"), []edit{
 			{"cli/logaudit/fetchall.go", "errNoLastLeave) && !node.isListed", "errNoLastLeave) && false"},

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,12 +78,15 @@ func (m *Mirror) fetchNetworkLogs(
 	return running, slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 }
 
-// listOwnNetworkLogs returns the listed network logs of which l is the notary. It chooses the names, so only well-formed ones become paths.
+// listOwnNetworkLogs returns the listed network logs of which l is the notary, oldest first. It chooses the names, so only well-formed ones become paths.
+// A listing ends with kept copies, which after a rejoin can be of the node's own logs. The node serves the first file of each name.
 func (l *listedMember) listOwnNetworkLogs() []client.PruneLogFile {
-	return slices.DeleteFunc(slices.Clone(l.listing.NetworkLogs), func(file client.PruneLogFile) bool {
+	files := slices.DeleteFunc(slices.Clone(l.listing.NetworkLogs), func(file client.PruneLogFile) bool {
 		id, isValid := networklog.ParseFileName(file.Name)
 		return !isValid || id.Notary != l.PublicKey
 	})
+	slices.SortStableFunc(files, func(a, b client.PruneLogFile) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(files, func(a, b client.PruneLogFile) bool { return a.Name == b.Name })
 }
 
 // saveRunningNotaries replaces prunelog.RunningNotariesFile.
@@ -153,14 +157,19 @@ func (m *Mirror) synchronizeNetworkLogs(
 	}
 }
 
-// readLoggedEvictions returns, for each member that the mirror's network logs name, whether none of the notaries' last records
-// of its presence has it leaving. The result is meaningful only for a member that has departed.
+// readLoggedEvictions returns the members whose departure a notary has recorded in the mirror's network logs, and that no notary last had leaving.
+// A departure between two logs may have been a leave.
 func (m *Mirror) readLoggedEvictions() (map[placement.Position]bool, error) {
 	entries, err := os.ReadDir(m.directory)
 	if err != nil {
 		return nil, err
 	}
-	lastStates := map[identity.PublicKey]map[placement.Position]networklog.State{}
+	type observation struct {
+		notary identity.PublicKey
+		member placement.Position
+	}
+	// lastStates has the last state of a present member, or StateAbsent if the same log continues with an eviction or a revocation.
+	lastStates := map[observation]networklog.State{}
 	for _, entry := range entries { // The names of one notary's logs ascend with their starts.
 		id, isValid := networklog.ParseFileName(entry.Name())
 		if !isValid {
@@ -170,20 +179,18 @@ func (m *Mirror) readLoggedEvictions() (map[placement.Position]bool, error) {
 		if err != nil {
 			return nil, err
 		}
-		if lastStates[id.Notary] == nil {
-			lastStates[id.Notary] = map[placement.Position]networklog.State{}
-		}
+		previousStates := map[placement.Position]networklog.State{}
 		for position, state := range networklog.WalkStates(content) {
-			if state != networklog.StateAbsent {
-				lastStates[id.Notary][position] = state
+			if previous := previousStates[position]; state != networklog.StateAbsent || previous == networklog.StateJoining || previous == networklog.StateActive {
+				lastStates[observation{id.Notary, position}] = state
 			}
+			previousStates[position] = state
 		}
 	}
 	isEvicted := map[placement.Position]bool{}
-	for _, states := range lastStates {
-		for position, state := range states {
-			previous, isKnown := isEvicted[position]
-			isEvicted[position] = state != networklog.StateLeaving && (previous || !isKnown)
+	for key, state := range lastStates {
+		if _, isKnown := isEvicted[key.member]; state == networklog.StateLeaving || state == networklog.StateAbsent && !isKnown {
+			isEvicted[key.member] = state == networklog.StateAbsent
 		}
 	}
 	return isEvicted, nil

@@ -40,8 +40,7 @@ func (l *openLog) canContinue(now sched.Instant, tolerance time.Duration) bool {
 // recordMembers adds an entry for each member of table, which is ascending and which it modifies, that has changed.
 func (l *openLog) recordMembers(table []*identity.Member) {
 	recorded := l.members
-	l.members = slices.DeleteFunc(table, func(member *identity.Member) bool { return !member.IsPresent() })
-	for _, member := range l.members {
+	for _, member := range table {
 		for len(recorded) > 0 && recorded[0].Position().Compare(member.Position()) < 0 {
 			l.encoder.AddMember(recorded[0].Certificate, networklog.StateAbsent)
 			recorded = recorded[1:]
@@ -50,13 +49,27 @@ func (l *openLog) recordMembers(table []*identity.Member) {
 		if len(recorded) > 0 && recorded[0].Position() == member.Position() {
 			previous, recorded = recorded[0], recorded[1:]
 		}
-		if previous != member {
+		switch {
+		case previous == member:
+		case member.IsPresent():
 			l.recordChange(previous, member)
+		case previous != nil:
+			l.recordDeparture(previous, member)
 		}
 	}
 	for _, member := range recorded {
 		l.encoder.AddMember(member.Certificate, networklog.StateAbsent)
 	}
+	l.members = slices.DeleteFunc(table, func(member *identity.Member) bool { return !member.IsPresent() })
+}
+
+// recordDeparture adds the entries that lead from previous to next, which is not present. Auditors tell a leave from an eviction
+// by its leaving entry, so a leave that has begun and ended since previous gets one too.
+func (l *openLog) recordDeparture(previous, next *identity.Member) {
+	if next.State == identity.StateDeparted && previous.State != identity.StateLeaving {
+		l.encoder.AddMember(previous.Certificate, networklog.StateLeaving)
+	}
+	l.encoder.AddMember(previous.Certificate, networklog.StateAbsent)
 }
 
 // recordArrivals adds an entry for each member of table, which is ascending, that can be in a group although its last entry rules that out.
