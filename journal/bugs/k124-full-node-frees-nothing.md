@@ -27,4 +27,8 @@ Every deletion had its outcome. These are single runs on loop devices in memory.
 **Limits.** A deletion leaves about 80 bytes in the prune log, and frees 89 plus the record's size, so records of a few bytes gain almost nothing. Sizes below 100 bytes are not shown to finish.
 A program that takes each released `reserve*` file at once still blocks the node, which then raises the alarm. `statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.
 
+**A thin surplus.** A second tester, a model that did not write the code, made 2.3% of 900,000 records of 100 bytes surplus. No segment reached the threshold of 1/32, so the deletions used up the reserve and freed nothing.
+Once half of the part for compactions is used and nothing is due, the segment with the greatest dead share now gets a lower threshold: 512 bytes for each step, which is 1/256 with the smallest steps. The 21,829 surplus records then took 30 s.
+It costs up to 256 copied bytes for each freed byte with those steps, and 16,384 with the largest reserve, only while removals wait. A surplus below that share of every segment can still use up the reserve, which raises the alarm. `TestThinSurplusIsPrunedOnAFullFilesystem` shows the fix.
+
 **Tests.** `TestFullStoreFreesTheSpaceOfScatteredRecords`, `TestPruningOfTinyRecordsGainsSpace`, `TestStateCannotTakeTheReserveOfCompactions`, `TestOutcomeIsLoggedOnceThereIsSpace`, `TestBlockedCompactionIsReportedUntilItSucceeds`, and the mutations `removalspace`.

@@ -25,6 +25,7 @@ func init() {
 		{"a blocked compaction is not reported", byStore("TestBlockedCompactionIsReportedUntilItSucceeds"), []edit{
 			{"storage/store/rewriter.go", "r.recordReclaimResult(stepCompaction, err)", ""},
 		}},
+		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "best.urgentWasteDivisor = divisor", ""}}},
 		{"small outputs keep their padding", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}}},
 		{"obsolete tombstones stay while space is short", byStore("TestShortSpaceDropsObsoleteTombstones"), []edit{{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},

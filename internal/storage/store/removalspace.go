@@ -23,6 +23,8 @@ const (
 	minCompactionBytes = 2 * minOutputBytes
 	// Below minNarrowedCount records, the fixed part of their log entries is most of the cost.
 	minNarrowedCount = 256
+	// minStepGainBytes is the least that each step of an early compaction frees. It covers the padding and log records of its output.
+	minStepGainBytes = 512
 )
 
 // removalBudget is the space that is available to one more removal.
@@ -91,6 +93,9 @@ func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (bud
 		s.reclaimSignal.Notify()
 		s.isSpaceRequested.Store(true)
 		s.ResumeHoles()
+		if budget.TotalBytes < max(s.account.GetReclaimStepBytes(), 2*minCompactionBytes) && s.GetStats().UnreclaimedBytes == 0 {
+			s.requestEarlyCompaction(max(minOutputBytes, budget.TotalBytes/2))
+		}
 		s.EndRemovals()
 		budget.isReclaiming = reservedBytes > 0 || s.GetStats().UnreclaimedBytes > 0
 		if !budget.isReclaiming || s.runtime.Now() >= deadline {
@@ -98,6 +103,25 @@ func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (bud
 			return budget
 		}
 		sched.Sleep(s.runtime, removalSpacePollInterval)
+	}
+}
+
+// requestEarlyCompaction lowers the threshold of the segment with the greatest dead share, if steps of stepBytes gain space from it.
+// A surplus below the usual threshold of every segment would otherwise use up the reserve and free nothing.
+func (s *Store) requestEarlyCompaction(stepBytes int64) {
+	divisor := stepBytes / minStepGainBytes
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var best *segment
+	for _, current := range s.segments {
+		isEligible := current.drain == nil && s.canRewrite(current) && s.getMovableBytes(current) > 0 && current.hasUrgentWaste(divisor)
+		if isEligible && (best == nil || current.getDeadShare() > best.getDeadShare()) {
+			best = current
+		}
+	}
+	if best != nil {
+		best.urgentWasteDivisor = divisor
+		s.rewriteSignal.Notify()
 	}
 }
 
@@ -117,7 +141,7 @@ func (r *RemovalSpace) narrowToBudget(keys []record.Key, budget removalBudget, c
 	deadShares := map[*segment]float64{}
 	runInBatches(s.mutex.RLocker(), len(items), func(index int) {
 		owner := items[index].owner
-		deadShares[owner] = float64(owner.dead.remainderBytes) / float64(owner.dataEnd)
+		deadShares[owner] = owner.getDeadShare()
 	})
 	slices.SortStableFunc(items, func(a, b batchItem) int { return cmp.Compare(deadShares[b.owner], deadShares[a.owner]) })
 	count := min(len(items), minNarrowedCount)

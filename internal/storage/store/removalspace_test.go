@@ -168,13 +168,31 @@ func TestPruningOfTinyRecordsGainsSpace(t *testing.T) {
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 120_000, 100))
 		f.fillFilesystem()
-		for index := 0; f.account.MeasureSpare().TotalBytes > 3*minCompactionBytes; index++ {
-			f.check(f.account.RetryToReclaim(func() error { return vfs.ReplaceFile(f.fs, fmt.Sprint("other-", index), make([]byte, 32<<10)) }))
-		}
+		f.consumeSpare(3 * minCompactionBytes)
 		if remainingCount := f.pruneConcurrently(records[:24_000], func() {}); remainingCount > 0 {
 			t.Errorf("%d surplus records remain, expected 0", remainingCount)
 		}
 	})
+}
+
+// No segment reaches the usual threshold of a compaction, and the removals cost more than the ballast.
+func TestThinSurplusIsPrunedOnAFullFilesystem(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := f.putUnsorted(makeEqualRecords(1, 200_000, 100))
+		f.fillFilesystem()
+		f.consumeSpare(3 * minCompactionBytes)
+		if remainingCount := f.pruneConcurrently(records[:len(records)/40], func() {}); remainingCount > 0 {
+			t.Errorf("%d surplus records remain, expected 0", remainingCount)
+		}
+		f.checkContent(records[len(records)/40:])
+	})
+}
+
+// consumeSpare writes files until a full filesystem has at most remainingBytes of the ballast left.
+func (f *fixture) consumeSpare(remainingBytes int64) {
+	for index := 0; f.account.MeasureSpare().TotalBytes > remainingBytes; index++ {
+		f.check(f.account.RetryToReclaim(func() error { return vfs.ReplaceFile(f.fs, fmt.Sprint("other-", index), make([]byte, 32<<10)) }))
+	}
 }
 
 func TestShortSpaceDropsObsoleteTombstones(t *testing.T) {

@@ -77,6 +77,8 @@ type segment struct {
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool
+	// urgentWasteDivisor, unless zero, replaces wasteDivisor, because removals have run out of space.
+	urgentWasteDivisor int64
 	// drain is set for a source of a sort or merge that has no other dead space to free.
 	drain *drain
 	// cachedFooterBytes is the space of the segment in the footer cache.
@@ -192,11 +194,19 @@ func (s *Store) getExcessWaste(g *segment) int64 {
 		return max(vfs.BlockSize, g.chargedBytes-(int64(g.dataEnd)-g.dead.bytes))
 	}
 	wasteBytes := g.dead.remainderBytes
-	if wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) {
+	if wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) && !g.hasUrgentWaste(g.urgentWasteDivisor) {
 		return 0
 	}
 	return wasteBytes
 }
+
+// hasUrgentWaste reports whether a compaction of g frees a block, and 1/divisor of what it copies. It is false for a divisor of zero.
+func (g *segment) hasUrgentWaste(divisor int64) bool {
+	return divisor > 0 && g.dead.remainderBytes > max((int64(g.dataEnd)-g.dead.bytes)/divisor, vfs.BlockSize)+edgeBytes*g.pinnedCount
+}
+
+// getDeadShare returns the part of g that only a compaction can free.
+func (g *segment) getDeadShare() float64 { return float64(g.dead.remainderBytes) / float64(g.dataEnd) }
 
 // canRewrite reports whether moving the intact records of g would free their space.
 // Without holes, one entry that cannot be moved keeps the whole file.
