@@ -6,7 +6,7 @@ A regression of the fix of [K124](k124-full-node-frees-nothing.md).
 - **Symptom.** All filesystems are full, and a newcomer stays unsynchronized: "more than 2 earlier members have not confirmed the take-over". The others log "cannot save the member table". It ends when they have space.
 - **Cause.** Since 9e97868a, node state may use only half of the `reserve*` files. A rewrite of the table needs its whole size, which here exceeds that half, 256 KiB. A table above the whole of them failed before that too.
 - **Fix.**
-  - A replacement may borrow the part for compactions, if its growth fits outside that part (`allowsReplacement`). The rename returns the space, and the files are allocated again at once. This serves directories that are full at the upgrade, up to the earlier limit.
+  - A replacement may borrow the part for compactions, if its growth fits outside that part, apart from an overdraft of 64 KiB. The rename returns the space, and the files are allocated again at once. This serves directories that are full at the upgrade, up to the earlier limit.
   - `reserve.state` follows the size of the table and its log, so the state's part has room for a table of any size. A start keeps the file.
   - 256 unsaved changes request a save, because only saved members size that file.
 - **What failed.** The first two alone. In the test, 450 KB of tombstones still waited for the periodic save when the filesystem filled, and growth may not borrow.

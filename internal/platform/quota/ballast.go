@@ -55,10 +55,15 @@ func (b *ballast) getPartBytes(name string) int64 {
 	return b.partBytes
 }
 
-// computeReplacementBytes returns what a copy of fileBytes needs beyond half of the state's fixed parts, as a multiple of partBytes.
+// getMinStateBytes returns half of the size of the state's fixed parts.
+func (b *ballast) getMinStateBytes() int64 {
+	return (fixedPartCount - reclaimPartCount) * b.partBytes / 2
+}
+
+// computeReplacementBytes returns what a copy of fileBytes needs beyond getMinStateBytes, as a multiple of partBytes.
 func (b *ballast) computeReplacementBytes(fileBytes int64) int64 {
 	stepBytes := max(b.partBytes, vfs.BlockSize)
-	missingBytes := max(fileBytes-(fixedPartCount-reclaimPartCount)*b.partBytes/2, 0)
+	missingBytes := max(fileBytes-b.getMinStateBytes(), 0)
 	return (missingBytes + stepBytes - 1) / stepBytes * stepBytes
 }
 

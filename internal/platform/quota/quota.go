@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
@@ -38,6 +39,8 @@ var ErrFull = errors.New("storage is full")
 type Account struct {
 	limits  [PriorityReclaim + 1]int64
 	ballast ballast
+	// overdraftBytes is the growth of files into the reserve for reclamation since the state last had spare space.
+	overdraftBytes atomic.Int64
 
 	mutex     sync.Mutex // protects usedBytes
 	usedBytes int64

@@ -2,26 +2,41 @@ package quota
 
 import "github.com/fenwick-commons/fenwick/internal/platform/vfs"
 
+// maxOverdraftBytes is the most by which files grow into the reserve for reclamation. Removals can use up the state's own part,
+// and the node must then still save a new member, a vote or its stop marker.
+const maxOverdraftBytes = 64 << 10
+
 // ReplaceFile atomically writes content to name, whose size is *accountedBytes, and updates that and the account.
-// It uses the reserve, so it is for the files that a full node must still save. The file's growth must fit in the state's part.
-// The rest of the temporary copy may borrow the part for reclamation, because the rename returns as much.
-func (a *Account) ReplaceFile(fs vfs.FS, name string, content []byte, accountedBytes *int64) error {
-	size := int64(len(content))
-	growthBytes := max(size-*accountedBytes, 0)
-	if growthBytes > 0 {
-		if err := a.Reserve(PriorityReserve, growthBytes); err != nil {
-			return err
-		}
+// It uses the reserve, so it is for the files that a full node must still save. The file's growth must fit in the state's part and
+// the overdraft. The rest of the temporary copy may borrow the part for reclamation, because the rename returns as much.
+func (a *Account) ReplaceFile(fs vfs.FS, name string, content []byte, accountedBytes *int64) (err error) {
+	if a.overdraftBytes.Load() > 0 && a.MeasureSpare().UnreservedBytes > 0 {
+		a.overdraftBytes.Store(0)
 	}
-	if err := a.Reserve(PriorityReclaim, size-growthBytes); err != nil {
-		a.Release(growthBytes)
+	size := int64(len(content))
+	var claimedBytes int64
+	allowsGrowth := func(growthBytes, unreservedBytes int64) bool {
+		excessBytes := max(growthBytes-max(unreservedBytes, 0), 0)
+		claimedBytes += excessBytes
+		return excessBytes == 0 || a.overdraftBytes.Add(excessBytes) <= min(maxOverdraftBytes, a.ballast.partBytes)
+	}
+	defer func() {
+		if err != nil {
+			a.overdraftBytes.Add(-claimedBytes)
+		}
+	}()
+	priority := PriorityReserve
+	if allowsGrowth(size-*accountedBytes, a.GetAvailableBytes(PriorityReserve)) {
+		priority = PriorityReclaim
+	}
+	if err := a.Reserve(priority, size); err != nil {
 		return err
 	}
 	write := func() error { return vfs.ReplaceFile(fs, name, content) }
-	err := a.RetryWithReserve(write)
-	if vfs.IsNoSpace(err) && *accountedBytes > 0 {
+	if err = a.RetryWithReserve(write); vfs.IsNoSpace(err) {
 		a.RestoreBallast()
-		if a.MeasureFilesystemSpare().allowsReplacement(vfs.RoundUp(*accountedBytes), vfs.RoundUp(size)) {
+		spare, copyBytes := a.MeasureFilesystemSpare(), vfs.RoundUp(size)
+		if copyBytes <= spare.TotalBytes && allowsGrowth(copyBytes-vfs.RoundUp(*accountedBytes), spare.UnreservedBytes) {
 			err = a.RetryToReclaim(write)
 			_ = fs.SyncFreedSpace() // After an error, a later restoration gets the space of the old file.
 			a.RestoreBallast()
@@ -34,9 +49,12 @@ func (a *Account) ReplaceFile(fs vfs.FS, name string, content []byte, accountedB
 	return err
 }
 
-// allowsReplacement reports whether a copy of newBytes fits, and leaves the reserve for reclamation no smaller once the file of oldBytes is freed.
-func (s Spare) allowsReplacement(oldBytes, newBytes int64) bool {
-	return newBytes <= s.TotalBytes && newBytes-oldBytes <= max(s.UnreservedBytes, 0)
+// IsStateShort reports whether under half of the state's part of the ballast is spare, on the filesystem or in the quota.
+// It performs no I/O while the ballast is complete, and otherwise first restores as much as possible.
+func (a *Account) IsStateShort() bool {
+	minBytes := a.ballast.getMinStateBytes()
+	return a.GetAvailableBytes(PriorityReserve) < minBytes ||
+		a.ballast.restore() != nil && a.MeasureFilesystemSpare().UnreservedBytes < minBytes+a.ballast.replacementBytes.Load()
 }
 
 // PrepareReplacement sizes the ballast so that ReplaceFile can write fileBytes on a full filesystem. The ballast grows only

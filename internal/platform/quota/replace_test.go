@@ -2,6 +2,7 @@ package quota_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
@@ -11,6 +12,8 @@ import (
 
 // fixedBallastBytes is the size of the fixed reserve files at capacityBytes.
 const fixedBallastBytes = 2 << 20
+
+const overdraftBytes = 64 << 10
 
 // openFullAccount saves a file "table" of sizeBytes, fills the filesystem, and opens the account again.
 func openFullAccount(t *testing.T, sizeBytes int64, isPrepared bool) (*memfs.FS, *quota.Account) {
@@ -55,7 +58,7 @@ func TestGrowthOfAFileCannotTakeTheReserveForReclamation(t *testing.T) {
 	sizeBytes := int64(fixedBallastBytes / 4)
 	fs, account := openFullAccount(t, sizeBytes, false)
 	usedBytes := account.GetUsedBytes()
-	if err := account.ReplaceFile(fs, "table", make([]byte, sizeBytes+fixedBallastBytes/2+vfs.BlockSize), &sizeBytes); !errors.Is(err, quota.ErrFull) || account.GetUsedBytes() != usedBytes {
+	if err := account.ReplaceFile(fs, "table", make([]byte, sizeBytes+fixedBallastBytes/2+overdraftBytes+vfs.BlockSize), &sizeBytes); !errors.Is(err, quota.ErrFull) || account.GetUsedBytes() != usedBytes {
 		t.Errorf("ReplaceFile = %v with %d bytes used, expected ErrFull and %d", err, account.GetUsedBytes(), usedBytes)
 	}
 }
@@ -67,9 +70,33 @@ func TestFileIsReplacedAtTheQuotaLimitOfState(t *testing.T) {
 		t.Fatal(err)
 	}
 	equalErr := account.ReplaceFile(fs, "table", make([]byte, sizeBytes), &sizeBytes)
-	largerErr := account.ReplaceFile(fs, "table", make([]byte, sizeBytes+1), &sizeBytes)
+	largerErr := account.ReplaceFile(fs, "table", make([]byte, sizeBytes+overdraftBytes+1), &sizeBytes)
 	if equalErr != nil || !errors.Is(largerErr, quota.ErrFull) {
 		t.Errorf("ReplaceFile = %v for an equal size and %v for a larger one, expected nil and ErrFull", equalErr, largerErr)
+	}
+}
+
+func TestSmallFilesAreSavedAfterRemovalsHaveUsedThePartOfState(t *testing.T) {
+	for name, consume := range map[string]func(*memfs.FS, *quota.Account) error{
+		"filesystem": func(fs *memfs.FS, account *quota.Account) error {
+			defer account.RestoreBallast()
+			return account.RetryToReclaim(func() error { return vfs.ReplaceFile(fs, "log", make([]byte, fixedBallastBytes*3/4)) })
+		},
+		"quota": func(_ *memfs.FS, account *quota.Account) error {
+			return account.Reserve(quota.PriorityReclaim, account.GetAvailableBytes(quota.PriorityReserve)+vfs.BlockSize)
+		},
+	} {
+		fs, account := openFullAccount(t, vfs.BlockSize, false)
+		if err := consume(fs, account); err != nil || !account.IsStateShort() {
+			t.Fatalf("%s: error %v and IsStateShort = %t, expected nil and true", name, err, account.IsStateShort())
+		}
+		fileCount := 0
+		for account.ReplaceFile(fs, fmt.Sprint("state-", fileCount), make([]byte, vfs.BlockSize), new(int64)) == nil {
+			fileCount++
+		}
+		if fileCount != overdraftBytes/vfs.BlockSize {
+			t.Errorf("%s: %d files were saved, expected %d", name, fileCount, overdraftBytes/vfs.BlockSize)
+		}
 	}
 }
 

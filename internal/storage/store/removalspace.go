@@ -94,7 +94,7 @@ func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (bud
 		s.isSpaceRequested.Store(true)
 		s.ResumeHoles()
 		if budget.TotalBytes < max(s.account.GetReclaimStepBytes(), 2*minCompactionBytes) && s.GetStats().UnreclaimedBytes == 0 {
-			s.requestEarlyCompaction(max(minOutputBytes, budget.TotalBytes/2))
+			s.requestEarlyCompaction(budget.Spare)
 		}
 		s.EndRemovals()
 		budget.isReclaiming = reservedBytes > 0 || s.GetStats().UnreclaimedBytes > 0
@@ -106,10 +106,10 @@ func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (bud
 	}
 }
 
-// requestEarlyCompaction lowers the threshold of the segment with the greatest dead share, if steps of stepBytes gain space from it.
+// requestEarlyCompaction lowers the threshold of the segment with the greatest dead share, if the steps that fit spare gain space from it.
 // A surplus below the usual threshold of every segment would otherwise use up the reserve and free nothing.
-func (s *Store) requestEarlyCompaction(stepBytes int64) {
-	divisor := stepBytes / minStepGainBytes
+func (s *Store) requestEarlyCompaction(spare quota.Spare) {
+	divisor := s.computeStepBytes(spare) / minStepGainBytes
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var best *segment

@@ -188,6 +188,18 @@ func TestThinSurplusIsPrunedOnAFullFilesystem(t *testing.T) {
 	})
 }
 
+func TestStateRegainsItsReserveAfterRemovals(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := f.putUnsorted(makeEqualRecords(1, 40_000, 1000))
+		f.fillFilesystem()
+		f.consumeSpare(f.account.MeasureSpare().TotalBytes / 2)
+		f.remove(records[:len(records)/40])
+		if f.sleep(time.Hour); f.account.IsStateShort() {
+			t.Errorf("MeasureSpare = %+v beside dead records, expected half of the state's part", f.account.MeasureSpare())
+		}
+	})
+}
+
 // consumeSpare writes files until a full filesystem has at most remainingBytes of the ballast left.
 func (f *fixture) consumeSpare(remainingBytes int64) {
 	for index := 0; f.account.MeasureSpare().TotalBytes > remainingBytes; index++ {

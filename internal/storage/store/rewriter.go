@@ -69,6 +69,9 @@ func (r *rewriter) runCompaction() (time.Duration, error) {
 		sources, timeout := r.planCompaction(now, awaitedKeys)
 		r.mutex.RUnlock()
 		if len(sources) == 0 {
+			if timeout == sched.Forever {
+				timeout = r.regainStateReserve(now)
+			}
 			return timeout, nil
 		}
 		r.compaction, err = r.startCompaction(sources)
@@ -86,6 +89,30 @@ func (r *rewriter) runCompaction() (time.Duration, error) {
 	r.abortReordering()
 	r.pendingRewriteBytes.Store(0) // Nothing is sorted until the compaction succeeds.
 	return sched.Forever, err
+}
+
+// regainStateReserve requests an early compaction if the node's state is short of space and removals have paused, or returns the time until then.
+func (r *rewriter) regainStateReserve(now sched.Instant) time.Duration {
+	if !r.account.IsStateShort() {
+		return sched.Forever
+	}
+	var delay time.Duration
+	r.mutex.RLock()
+	for _, current := range r.segments {
+		delay = max(delay, current.lastRemovalAt.Add(removalSpaceTimeout).Sub(now))
+	}
+	r.mutex.RUnlock()
+	if delay > 0 {
+		return delay
+	}
+	r.requestEarlyCompaction(r.account.MeasureSpare())
+	return sched.Forever
+}
+
+// computeStepBytes returns the size of a compaction's step that may use the ballast.
+// Each output wastes about a block, which a step of minOutputBytes may not regain.
+func (s *Store) computeStepBytes(spare quota.Spare) int64 {
+	return max(minOutputBytes, min(s.account.GetReclaimStepBytes(), spare.TotalBytes/2))
 }
 
 // abortReordering frees the space of the copies that a running sort or merge has moved.
@@ -115,8 +142,7 @@ func (r *rewriter) startCompaction(sources []*segment) (*rewriteJob, error) {
 	if err := r.truncateDeadTail(sources[0]); err != nil {
 		return nil, err
 	}
-	// Each output wastes about a block, which a step of minOutputBytes may not regain.
-	stepBytes := max(minOutputBytes, min(r.account.GetReclaimStepBytes(), r.account.MeasureSpare().TotalBytes/2))
+	stepBytes := r.computeStepBytes(r.account.MeasureSpare())
 	if r.runtime.Now() < r.diskBudgetEndsAt {
 		stepBytes = min(stepBytes, r.diskBudget)
 	}
