@@ -10,6 +10,6 @@ A regression of the fix of [K124](k124-full-node-frees-nothing.md).
   - `reserve.state` follows the size of the table and its log, so the state's part has room for a table of any size. A start keeps the file.
   - 256 unsaved changes request a save, because only saved members size that file.
 - **What failed.** The first two alone. In the test, 450 KB of tombstones still waited for the periodic save when the filesystem filled, and growth may not borrow.
-- **Cost.** `reserve.state` takes what the table and its log exceed a quarter of the other files by, rounded up to one of them. With 64 MiB of those, that is nothing up to 16 MiB, and 24 MiB for 40 MiB. While a copy borrows, a compaction can get `ENOSPC` and is repeated, and another program can take the borrowed space.
+- **Cost.** `reserve.state` takes what the table and its log exceed a quarter of the other files by, rounded up to one of them. With 64 MiB of those, that is nothing up to 16 MiB, and 8 MiB for the 17.4 MB table of 40,000 members and 9,000 tombstones. While a copy borrows, a compaction can get `ENOSPC` and is repeated, and another program can take the borrowed space.
 - **Limit.** A directory that is full at the upgrade, with a table above all of its `reserve*` files, needs space once, as before.
 - **Tests.** `TestFullMembersWithLargeTablesConfirmAJoin`, `TestGrowingFileIsReplacedOnAFullFilesystem`, `TestGrowthOfAFileCannotTakeTheReserveForReclamation`, and the mutations `replacement`.

@@ -29,7 +29,7 @@ A program that takes each released `reserve*` file at once still blocks the node
 
 **A thin surplus.** A second tester, a model that did not write the code, made 2.3% of 900,000 records of 100 bytes surplus. No segment reached the threshold of 1/32, so the deletions used up the reserve and freed nothing.
 Once half of the part for compactions is used and nothing is due, the segment with the greatest dead share now gets a lower threshold: 512 bytes for each step, which is 1/256 with the smallest steps. The 21,829 surplus records then took 30 s.
-It costs up to 256 copied bytes for each freed byte with those steps, and 16,384 with the largest reserve, only while removals wait. A surplus below that share of every segment can still use up the reserve, which raises the alarm. `TestThinSurplusIsPrunedOnAFullFilesystem` shows the fix.
+It costs up to 256 copied bytes for each freed byte with those steps, and 16,384 with the largest reserve, only while removals wait. A surplus below that share of every segment can still use up the reserve, which raises the alarm (`TestKnownBugVeryThinSurplusUsesUpTheReserve`, open): the padding of the outputs could take what such a compaction frees. `TestThinSurplusIsPrunedOnAFullFilesystem` shows the fix.
 
 **No space for state after the pruning.** The same tester stopped a node whose deletions had taken over half of the `reserve*` files. All remaining space had gone to the part for compactions, so the stop left no seal.
 Replaced files may now grow 64 KiB into that part, counted until the state has spare space again, or the process restarts. And while the state has under half of its own part, segments are compacted early, 5 s after the last removal.
