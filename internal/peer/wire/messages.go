@@ -68,6 +68,8 @@ type HeartbeatReply struct {
 	Testimony uint8
 	// HangDuration qualifies DiskFailed, as in lease.DiskReport.
 	HangDuration time.Duration
+	// MayLackTombstones is that of the replier's membership.LocalState.
+	MayLackTombstones bool
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.

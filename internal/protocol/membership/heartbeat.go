@@ -228,7 +228,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	silent = targets
 	// A member is missing from a partial round only once it is much slower than the others.
 	missingTimeout := sched.Forever
-	var tombstoneSources []*identity.Member
+	var tombstoneSources, restoreSources []*identity.Member
 	var digests []panelDigests
 	for isTableCompared := h.publisher.hasLease() && round.SentAt < h.nextExchangeAt; h.publisher.GetLocalState().Self.Incarnation == self.Incarnation; {
 		receive := fanout.Receive
@@ -267,8 +267,12 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 			h.nextExchangeAt = round.SentAt.Add(h.publisher.getExchangeInterval())
 			h.exchanger.SyncTable(message.Peer)
 		}
-		if reply.TombstoneDigest != h.directory.getTombstoneDigest() {
-			tombstoneSources = append(tombstoneSources, message.Peer)
+		if isRestoreSource := h.tombstones.isTombstoneSource(reply); reply.TombstoneDigest != h.directory.getTombstoneDigest() {
+			if tombstoneSources = append(tombstoneSources, message.Peer); isRestoreSource {
+				restoreSources = append(restoreSources, message.Peer)
+			}
+		} else if isRestoreSource {
+			h.tombstones.finishTombstoneRestore()
 		}
 		if slices.Contains(panel, message.Peer) {
 			h.leases.addPanelReply(round, message.Peer.Position(), reply, false)
@@ -277,6 +281,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		}
 	}
 	h.tombstones.startTombstonePull(tombstoneSources)
+	h.tombstones.startTombstoneRestore(restoreSources)
 	if h.leases.finishLeaseRound(round); !isPartial {
 		h.tableSync.startIfDue(digests, len(panel))
 	}

@@ -37,6 +37,9 @@ type LocalState struct {
 	IsAwaitingTombstones bool
 	// IsTableCurrent reports that the view has the members, tombstones and statements that the panel had at the start of the latest lease.
 	IsTableCurrent bool
+	// MayLackTombstones is true from a start without an established table, except a founder's first, until the node has every tombstone
+	// of a member for which it is false. A whole panel can have lost its tables, and then agree on an empty list. It survives restarts.
+	MayLackTombstones bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
 }
@@ -74,7 +77,7 @@ func (s *LocalState) MayVoteAbsent(now sched.Instant, keys record.Range) bool {
 
 // ReportNearbyEvictions is ListNearbyEvictions, unless the view may lack some.
 func (s *LocalState) ReportNearbyEvictions(keys record.Range) voting.NearbyEvictions {
-	if !s.IsTableCurrent {
+	if !s.IsTableCurrent || s.MayLackTombstones {
 		return voting.NearbyEvictions{IsOmitted: true}
 	}
 	return s.ListNearbyEvictions(keys)

@@ -137,7 +137,7 @@ func (p *statePersister) takeChanges(hasEveryMember bool) statefile.State {
 		IsProvisional: p.directory.tableState != lifecycle.TableEstablished,
 		Seal:          p.sealer.buildSeal(localState), Ledger: localState.Ledger.Export(localState.Retained, p.ledgers.readClock()),
 		Unconfirmed: localState.Unconfirmed, IsActivationUnconfirmed: localState.IsActivationUnconfirmed,
-		LaterActivations: slices.Clone(p.confirmation.laterActivations),
+		LaterActivations: slices.Clone(p.confirmation.laterActivations), MayLackTombstones: localState.MayLackTombstones,
 	}
 	p.leases.exportState(&saved)
 	p.grants.exportState(&saved)

@@ -109,7 +109,10 @@ func New(config Config) (*Service, error) {
 	if err := s.sealer.load(&saved, view, &ledger); err != nil {
 		return nil, err
 	}
+	isNewFounder := s.tableState == lifecycle.TableInitial && s.isFounder[s.position]
 	s.localState.Store(&LocalState{
+		MayLackTombstones: saved.MayLackTombstones || s.tableState != lifecycle.TableEstablished && !isNewFounder,
+
 		View: view, Ledger: ledger, Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && view.Self.GetState() == identity.StateActive,
 	})

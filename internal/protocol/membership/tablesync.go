@@ -7,7 +7,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 )
 
 // A node gets its lease before it has the members, tombstones and statements that it has missed, or lost with its disk.
@@ -53,24 +52,23 @@ func (t *tableSynchronizer) startIfDue(replies []panelDigests, panelSize int) {
 type tableSyncRun struct {
 	*tableSynchronizer
 	leasedAt sched.Instant
-	// deadline ends the wait for members that supply nothing, so that a dishonest one cannot prolong it.
-	deadline sched.Instant
 	// These have the digests of what the run has copied.
 	copiedTables, copiedTombstones []wire.Version
 	copiedStatements               []identity.StatementID
 }
 
+// copyAll has no timeout, because any one of pending may be the only member that knows of an evicted holder.
 func (r *tableSyncRun) copyAll(pending []panelDigests) {
-	r.extendDeadline()
+	warnAt := r.runtime.Now().Add(r.network.DepartureTimeout())
 	for backoff := newRetryBackoff(r.network); ; sched.Sleep(r.runtime, backoff.NextDelay()) {
 		if r.publisher.GetLocalState().LeasedAt != r.leasedAt || !r.publisher.hasLease() {
 			return
 		}
 		if pending = slices.DeleteFunc(pending, r.tryCopy); len(pending) == 0 {
 			break
-		} else if r.runtime.Now() > r.deadline {
+		} else if r.runtime.Now() > warnAt {
 			r.logger.Warn("cannot copy the member table of some panel members", "count", len(pending), "first", pending[0].peer.Position())
-			break
+			sched.Sleep(r.runtime, r.network.LeaseDuration())
 		}
 	}
 	r.retirer.applyIfSnapshotExists()
@@ -82,17 +80,13 @@ func (r *tableSyncRun) copyAll(pending []panelDigests) {
 	}
 }
 
-func (r *tableSyncRun) extendDeadline() {
-	r.deadline = r.runtime.Now().Add(r.network.DepartureTimeout())
-}
-
 // tryCopy reports whether the node has all that source has, or source has departed.
 func (r *tableSyncRun) tryCopy(source panelDigests) bool {
 	peer := r.publisher.GetLocalState().GetMember(source.peer.Position())
 	return peer == nil ||
 		copyOnce(&r.copiedStatements, r.features.GetSet().GetDigest(), source.statements, func() bool { return r.features.FetchUrgently(peer) == nil }) &&
 			copyOnce(&r.copiedTables, r.directory.computeTableDigest(), source.table, func() bool { return r.exchanger.exchangeTables(peer) }) &&
-			copyOnce(&r.copiedTombstones, r.directory.getTombstoneDigest(), source.tombstones, func() bool { return r.pullTombstones(peer) })
+			copyOnce(&r.copiedTombstones, r.directory.getTombstoneDigest(), source.tombstones, func() bool { return r.tombstones.pullFrom(peer) })
 }
 
 // copyOnce calls tryCopy unless digest is own or among copied, and reports whether the node then has its content.
@@ -105,12 +99,4 @@ func copyOnce[Digest comparable](copied *[]Digest, own, digest Digest, tryCopy f
 		*copied = append(*copied, digest)
 	}
 	return isCopied
-}
-
-func (r *tableSyncRun) pullTombstones(peer *identity.Member) bool {
-	storedCount, isComplete := r.tombstones.pullFrom(peer)
-	if storedCount >= membertable.TombstonePageSize/2 {
-		r.extendDeadline()
-	}
-	return isComplete
 }

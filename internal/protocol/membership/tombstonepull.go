@@ -26,9 +26,11 @@ type tombstonePuller struct {
 	merger    *recordMerger
 	disputes  *disputeResolver
 
-	isPullingTombstones atomic.Bool
+	isPullingTombstones, isRestoringTombstones atomic.Bool
 	// pullMutex keeps pulls from several peers from fetching the same tombstones.
 	pullMutex sched.Mutex
+	// nextWarningAt limits the warnings about unconfirmed evictions. pullMutex protects it.
+	nextWarningAt sched.Instant
 }
 
 // startTombstonePull pulls from a random one of peers, whose digests differ from the node's, unless a pull is running or recent. It never blocks.
@@ -45,13 +47,46 @@ func (p *tombstonePuller) startTombstonePull(peers []*identity.Member) {
 	})
 }
 
-// pullFrom fetches the tombstones of peer that the node lacks. isComplete reports that peer has answered every request in time.
-func (p *tombstonePuller) pullFrom(peer *identity.Member) (storedCount int, isComplete bool) {
+// pullFrom fetches the tombstones of peer that the node lacks. It reports whether peer has answered every request in time,
+// and has supplied no eviction that the node could neither verify nor confirm.
+func (p *tombstonePuller) pullFrom(peer *identity.Member) bool {
 	p.pullMutex.Lock()
 	defer p.pullMutex.Unlock()
 	pull := tombstonePull{tombstonePuller: p, peer: peer, deadline: p.runtime.Now().Add(p.network.LeaseDuration())}
-	isComplete = pull.comparePrefix(0, 0) && pull.fetchMissing()
-	return pull.storedCount, isComplete
+	isAnswered := pull.comparePrefix(0, 0) && pull.fetchMissing()
+	if now := p.runtime.Now(); pull.unconfirmed != nil && now >= p.nextWarningAt {
+		p.nextWarningAt = now.Add(p.network.DepartureTimeout())
+		p.logger.Warn("too few panel members confirm an old eviction", "evicted", pull.unconfirmed.Position(), "peer", peer.Position())
+	}
+	return isAnswered && pull.unconfirmed == nil
+}
+
+// isTombstoneSource reports whether the node may lack tombstones, and the sender of reply can end that.
+func (p *tombstonePuller) isTombstoneSource(reply *wire.HeartbeatReply) bool {
+	return p.publisher.GetLocalState().MayLackTombstones && reply.IsTableEstablished && !reply.MayLackTombstones && p.directory.getGeneration().Includes(reply.Incarnation)
+}
+
+// startTombstoneRestore pulls from a random one of sources, for which isTombstoneSource holds, unless such a pull is running. It never blocks.
+func (p *tombstonePuller) startTombstoneRestore(sources []*identity.Member) {
+	if len(sources) == 0 || !p.publisher.GetLocalState().MayLackTombstones || !p.publisher.hasLease() || !p.isRestoringTombstones.CompareAndSwap(false, true) {
+		return
+	}
+	source := sources[sched.DrawInt(p.runtime, len(sources))]
+	p.runtime.Go(func() {
+		defer p.isRestoringTombstones.Store(false)
+		if p.pullFrom(source) {
+			p.finishTombstoneRestore()
+		}
+	})
+}
+
+// finishTombstoneRestore clears LocalState.MayLackTombstones.
+func (p *tombstonePuller) finishTombstoneRestore() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.views.flushView()
+	p.publisher.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones = false })
+	p.publisher.state.noteChange()
 }
 
 // startFirstTombstonePull is startTombstonePull for a node that awaits tombstones and has just got its lease. Its round may last much longer.
@@ -81,8 +116,9 @@ type tombstonePull struct {
 	// deadline keeps a dishonest peer from prolonging the pull.
 	deadline sched.Instant
 	// missing has the versions for the next page.
-	missing     []wire.Version
-	storedCount int
+	missing []wire.Version
+	// unconfirmed is an eviction that peer has supplied and the node still lacks, or nil.
+	unconfirmed *identity.Member
 }
 
 // comparePrefix finds the missing versions that begin with depth digits of prefix, and fetches each full page of them.
@@ -119,9 +155,6 @@ func (p *tombstonePull) fetchMissing() bool {
 		return false
 	}
 	p.storeTombstones(members)
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	p.storedCount += len(page) - len(slices.DeleteFunc(slices.Clone(page), p.directory.table.HasTombstone))
 	return true
 }
 
@@ -139,6 +172,9 @@ func (p *tombstonePull) storeTombstones(members []identity.Member) {
 	}
 	if len(unverified) > 0 {
 		p.merger.storeMembers(p.selectConfirmedEvictions(unverified), originHistory)
+	}
+	if index := slices.IndexFunc(unverified, p.isMissingOldEviction); index >= 0 {
+		p.unconfirmed = unverified[index]
 	}
 }
 

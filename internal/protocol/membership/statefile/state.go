@@ -107,6 +107,8 @@ type State struct {
 	// NetworkGeneration is that of Members.
 	NetworkGeneration identity.Generation `cbor:"30,keyasint,omitempty"`
 	Seal              *Seal               `cbor:"50,keyasint,omitempty"`
+	// MayLackTombstones is that of membership.LocalState. It is optional in version 5, whose earlier readers skip it.
+	MayLackTombstones bool `cbor:"51,keyasint,omitempty"`
 }
 
 type version2Grantee struct {

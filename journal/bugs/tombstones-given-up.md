@@ -1,0 +1,25 @@
+# A table counted as current without the tombstones
+
+- **Found by** the model that fixed K107, by reading. The third case was found during this fix. All are reproduced in the simulator only.
+- **Symptom.** A group loses its disks, or is restored from old backups, while the last copy of a record is on an evicted member. It votes the record absent by rule 3.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A node gave up on a panel member that supplied nothing for a departure timeout. | It waits until that member supplies its table or departs. | `TestRestoredMembersWaitForTombstonesWithoutATimeout` |
+| A pull counted as complete although it had dropped an eviction whose signers have left, and which under 3 of the panel have. | Such a pull is incomplete. | `TestEmptiedMembersWaitForAnUnconfirmedEviction` |
+| The panel members that answered had lost their tables too, and agreed on an empty list. | `MayLackTombstones` holds from a start without a table until the node has all tombstones of a member without it. Heartbeat replies and the saved state have that flag. | `TestEmptiedPanelsWaitForAnIntactTable` |
+
+Each test got the absent vote without its fix, and has a mutation.
+
+**Rejected, by reading.** Giving up once a quorum of the panel is copied: emptied members form that quorum. Storing an eviction on the word of one member: a liar could then evict any member that the table lacks.
+
+**Cost.** Only rule 3 waits, so these matter only where 5 of a group are suspect at once. Each gives 503 for missing keys, without a `possible_loss` alarm.
+
+- A dishonest member can withhold rule 3 wherever a member whose panel it is on is a source. Before, it could do so only where it was a source itself.
+- An eviction that stays with 1 or 2 panel members blocks it until that member returns or is revoked. The log names the position.
+- If every member with the tombstones is destroyed before another has copied them, the flag stays until a forced recovery.
+
+A node that waits repeats its copy once in each lease duration. The heartbeat reply and version 5 of the saved state each gain an optional field, which aa26e3ce skips. A node of that release always passes for one without the flag.
+
+**Open.** A restored table is established, so a member that was restored from before the holder joined passes for a source of all tombstones. If the group hears no other, and the eviction is not nearby, the 404 remains: `TestKnownBugRestoredTablePassesForAnIntactOne`.
+A restore looks like a power loss. Distrusting both would leave no source after an outage of the whole network.

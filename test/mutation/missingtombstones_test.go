@@ -1,0 +1,16 @@
+package mutation
+
+func init() {
+	restored := detectByTest("testing/sim", "TestRestoredMembersWaitForTombstonesWithoutATimeout")
+	emptied := detectByTest("testing/sim", "TestEmptiedPanelsWaitForAnIntactTable")
+	registerMutations("missing tombstones", []mutation{
+		{"the copy of the panel has a timeout", restored, []edit{
+			{"protocol/membership/tablesync.go", "sched.Sleep(r.runtime, r.network.LeaseDuration())", "break"},
+		}},
+		{"an unconfirmed eviction is ignored", detectByTest("testing/sim", "TestEmptiedMembersWaitForAnUnconfirmedEviction"), []edit{
+			{"protocol/membership/tombstonepull.go", "isAnswered && pull.unconfirmed == nil", "isAnswered"},
+		}},
+		{"an emptied member is a source", emptied, []edit{{"protocol/membership/tombstonepull.go", " && !reply.MayLackTombstones", ""}}},
+		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
+	})
+}
