@@ -16,7 +16,7 @@ A receipt without such a countersignature is reported as not notarized, and is n
 | Exclude departed keys | Every honest receipt would expire with the turnover of its holders. |
 | Notaries verify the holders' signatures | 7 verifications per record on 3 nodes for the whole network, and the verifier repeats them anyway. |
 
-**Limit.** A notary that has left counts until the authority revokes it, as in an audit. Offline, nothing shows when a key signed, so that revocation also ends its honest countersignatures.
+**Limit.** A notary that has left counts until the authority revokes it, as in an audit. Offline, nothing shows when a key signed, so that revocation also ends its honest countersignatures. `TestKnownBugDepartedNotaryForgesAReceipt` shows the forgery.
 
 **Cost.** With 16 processes on 3 cores and 5,000 records of 1 KiB, one run each:
 

@@ -25,7 +25,7 @@ Every deletion had its outcome. These are single runs on loop devices in memory.
 **Cost.** Two `statfs` calls for each audit. The node's state has half of the `reserve*` files instead of all, which [stalled joins](full-members-with-large-tables.md). No format changes.
 
 **Limits.** A deletion leaves about 80 bytes in the prune log, and frees 89 plus the record's size, so records of a few bytes gain almost nothing. Sizes below 100 bytes are not shown to finish.
-A program that takes each released `reserve*` file at once still blocks the node, which then raises the alarm. `statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.
+A program that takes each released `reserve*` file at once still blocks the node, which then raises the alarm (`TestKnownBugTakenReserveBlocksAFullStore`). `statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.
 
 **A thin surplus.** A second tester, a model that did not write the code, made 2.3% of 900,000 records of 100 bytes surplus. No segment reached the threshold of 1/32, so the deletions used up the reserve and freed nothing.
 Once half of the part for compactions is used and nothing is due, the segment with the greatest dead share now gets a lower threshold: 512 bytes for each step, which is 1/256 with the smallest steps. The 21,829 surplus records then took 30 s.

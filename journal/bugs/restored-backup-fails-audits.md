@@ -6,4 +6,4 @@
 - **Fix.** One rule for every missing head: it is fatal if it is recent and the member is present, as A6 promises. Otherwise it counts as expired or lost, and a loss fails `--strict`.
 - **Limit.** The member still fails audits for 25 days or until it departs. Its deletions are missing, and nothing tells it from a member that has removed them. To end that sooner needs a new statement of the authority.
 - **Cost.** A member that removed entries over 25 days ago, or forked its log and departed, passes a default audit with a `lost_log` notice.
-- **Tests.** The "backup" cases of `TestVerifyNotarizedLog`.
+- **Tests.** The "backup" cases of `TestVerifyNotarizedLog`. `TestKnownBugRestoredBackupFailsTheAudit` shows the limit.

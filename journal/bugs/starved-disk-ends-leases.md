@@ -70,3 +70,5 @@ Two nodes had [exited](../decisions/return-timeline.md#a-node-that-exited) witho
 - **A panic.** The commit of one exit had [one](relayed-miss-crashes-a-download.md) in the download of a large record, which is fixed.
 
 No node exited in the runs above. A devnet now appends the exit status to the node's log, and its errors quote both. A benchmark does that for every node that has exited, also on emulated machines, and keeps all logs of a void run.
+
+K120 later showed an exit for lack of threads behind a slow disk, and bounded the blocked calls. Both candidates thus have a fix, and the row has left the known issues. Without the logs, the cause of the two exits stays unproven.

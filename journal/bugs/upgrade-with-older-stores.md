@@ -20,4 +20,4 @@ Saved records stay readable. That was [already so](upgrade-soon-after-an-evictio
 
 **Independent check,** by a model that did not write the fix, on real processes. Directories of all three releases gave 503 for 10 of 10 reads, also after a restart and a power loss, and the right answers once the holder had returned.
 
-**What remains.** If a6acd1e has done the upgrade from the older stores, 10 of 10 reads get 404 under it, and still do after the next upgrade. Its table then has a history and a generation that match the store, so no evidence is left.
+**What remains.** If a6acd1e has done the upgrade from the older stores, 10 of 10 reads get 404 under it, and still do after the next upgrade. Its table then has a history and a generation that match the store, so no evidence is left. `TestKnownBugEarlierUpgradeHasAcceptedOlderStores` writes such tables itself, and gets the 404.

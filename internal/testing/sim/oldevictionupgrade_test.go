@@ -2,6 +2,8 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
 	"testing"
 	"time"
@@ -82,23 +84,20 @@ const (
 	versionWithGeneration    tableVersion = 4 // a6acd1e
 )
 
-// downgradeTable replaces the member table, its log and the checkpoints on the stopped m by a table in version, with the same members and complete keys.
-func (f *guardFixture) downgradeTable(m *member, version tableVersion) {
-	const (
-		tableName, logName = membershipDirectory + "/table", membershipDirectory + "/log"
-		logLengthSize      = 4
-	)
-	table, err := vfs.ReadFile(m.disk.fs, tableName)
+const savedTableName, savedLogName = membershipDirectory + "/table", membershipDirectory + "/log"
+
+// readSavedTable returns the encoded members and the latest ledger on disk.
+func readSavedTable(disk *memfs.FS) (members []cbor.RawMessage, ledger voting.Saved) {
+	const logLengthSize = 4
+	table, err := vfs.ReadFile(disk, savedTableName)
 	requireSuccess(err)
-	log, err := vfs.ReadFile(m.disk.fs, logName)
+	log, err := vfs.ReadFile(disk, savedLogName)
 	requireSuccess(err)
 	encodedStates := [][]byte{table}
 	for len(log) > logLengthSize && binary.BigEndian.Uint32(log) != 0 { // Zeros follow the last entry.
 		end := logLengthSize + binary.BigEndian.Uint32(log)
 		encodedStates, log = append(encodedStates, log[logLengthSize:end]), log[end:]
 	}
-	var members []cbor.RawMessage
-	var ledger voting.Saved
 	for _, encoded := range encodedStates {
 		var state struct {
 			Members []cbor.RawMessage `cbor:"1,keyasint"`
@@ -107,6 +106,16 @@ func (f *guardFixture) downgradeTable(m *member, version tableVersion) {
 		requireSuccess(cbor.Unmarshal(encoded[1:len(encoded)-crc32.Size], &state))
 		members, ledger = append(members, state.Members...), state.Ledger
 	}
+	return members, ledger
+}
+
+// downgradeTable replaces the member table, its log and the checkpoints on the stopped m by a table in version, with the same members and complete keys.
+func (f *guardFixture) downgradeTable(m *member, version tableVersion) {
+	members, ledger := readSavedTable(m.disk.fs)
+	f.writeEarlierTable(m, version, members, ledger)
+}
+
+func (f *guardFixture) writeEarlierTable(m *member, version tableVersion, members []cbor.RawMessage, ledger voting.Saved) {
 	f.require(len(ledger.PreviouslyComplete) > 0, "%v has saved no complete keys", m)
 	const membersField, establishedField, ledgerField = 1, 2, 14
 	fields := map[int]any{membersField: members, establishedField: ledger.PreviouslyComplete}
@@ -119,8 +128,8 @@ func (f *guardFixture) downgradeTable(m *member, version tableVersion) {
 	requireSuccess(err)
 	content := append([]byte{byte(version)}, encoded...)
 	m.removeCheckpoints()
-	requireSuccess(m.disk.fs.Remove(logName))
-	requireSuccess(vfs.ReplaceFile(m.disk.fs, tableName, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))))
+	requireSuccess(m.disk.fs.Remove(savedLogName))
+	requireSuccess(vfs.ReplaceFile(m.disk.fs, savedTableName, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))))
 }
 
 // upgradeAfterRepairedEviction evicts and repairs a member, and restarts all others with tables in version.
@@ -150,30 +159,55 @@ func TestKnownBugUpgradeWithoutAGenerationRaisesAnAlarm(t *testing.T) {
 	runKnownBug(t, "upgrade-soon-after-an-eviction", groupSize+3, func(f *guardFixture) error { return f.upgradeAfterRepairedEviction(versionWithoutGeneration) })
 }
 
+// upgradeWithOlderStores evicts a holder of tracked, and restarts all others with stores from before its write.
+// downgrade replaces the table of each, and gets the disk from which its store has come.
+func (f *guardFixture) upgradeWithOlderStores(downgrade func(m *member, snapshot *memfs.FS)) (tracked *trackedRecord, evicted *member) {
+	tracked, evicted, timeout := f.createRecordInGroup(), f.nearest[0], f.networkFile.DepartureTimeout()
+	f.impair(f.members...)
+	snapshots := map[*member]*memfs.FS{}
+	for _, m := range f.nearest[1:] {
+		for m.run.node.GetStatus().RecordCount == 0 { // An empty store counts as a loss.
+			f.callThrough(m, f.writeRecord, f.createRecord())
+		}
+		snapshots[m] = m.disk.fs.CloneDurable()
+	}
+	f.callThrough(evicted, f.writeRecord, tracked)
+	f.checkConvergence()
+	f.stopNode(evicted, false)
+	f.sleep(7 * timeout)
+	for _, m := range f.nearest[1:] {
+		f.restoreStore(m, snapshots[m])
+		downgrade(m, snapshots[m])
+	}
+	f.restartAndSettle(f.nearest[1:]...)
+	f.sleep(2 * timeout)
+	f.require(len(f.listHolders(tracked.Key)) == 1, "the record is on %v, expected only %v", f.listHolders(tracked.Key), evicted)
+	return tracked, evicted
+}
+
+// Each table is what a6acd1e saves after such an upgrade: the newer history, with a generation of the older store.
+func TestKnownBugEarlierUpgradeHasAcceptedOlderStores(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "upgrade-with-older-stores", groupSize+3, func(f *guardFixture) error {
+		tracked, evicted := f.upgradeWithOlderStores(func(m *member, snapshot *memfs.FS) {
+			members, ledger := readSavedTable(m.disk.fs)
+			_, older := readSavedTable(snapshot)
+			ledger.StoreGeneration = older.StoreGeneration
+			f.writeEarlierTable(m, versionWithGeneration, members, ledger)
+		})
+		delete(f.recordsByKey, tracked.Key) // checkAbsentVote would end the run before the read returns.
+		if err := f.readThrough(f.getFarthest(), tracked.Key); errors.Is(err, api.ErrNotFound) {
+			return fmt.Errorf("a saved record is on %v, and its read returned: %w", evicted, err)
+		}
+		return nil
+	})
+}
+
 // The tables of edc7aa7 and 42cce5c have no generation of the store, so an older store/ beside one shows no loss.
 func TestUpgradeWithOlderStoresHidesNoEvictedHolder(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", groupSize+3, func(f *guardFixture) {
-		tracked, evicted, timeout := f.createRecordInGroup(), f.nearest[0], f.networkFile.DepartureTimeout()
-		f.impair(f.members...)
-		snapshots := map[*member]*memfs.FS{}
-		for _, m := range f.nearest[1:] {
-			for m.run.node.GetStatus().RecordCount == 0 { // An empty store counts as a loss.
-				f.callThrough(m, f.writeRecord, f.createRecord())
-			}
-			snapshots[m] = m.disk.fs.CloneDurable()
-		}
-		f.callThrough(evicted, f.writeRecord, tracked)
-		f.checkConvergence()
-		f.stopNode(evicted, false)
-		f.sleep(7 * timeout)
-		for _, m := range f.nearest[1:] {
-			f.restoreStore(m, snapshots[m])
-			f.downgradeTable(m, versionWithoutGeneration)
-		}
-		f.restartAndSettle(f.nearest[1:]...)
-		f.sleep(2 * timeout)
-		f.require(len(f.listHolders(tracked.Key)) == 1, "the record is on %v, expected only %v", f.listHolders(tracked.Key), evicted)
+		tracked, evicted := f.upgradeWithOlderStores(func(m *member, _ *memfs.FS) { f.downgradeTable(m, versionWithoutGeneration) })
 		f.requireReads(f.getFarthest(), tracked.Key, 0, api.ErrUnavailable)
 		f.startNode(evicted)
 		f.checkConvergence()
