@@ -187,7 +187,7 @@ paths:
       summary: List the member table in ascending order of position
       responses:
         "200":
-          description: All members, departed ones included.
+          description: All members, including departed ones until they are retired.
           content:
             application/json:
               schema:
