@@ -6,7 +6,7 @@ func init() {
 			{"server/health/meter.go", "!m.isStalled(current, secondsLeft)", "true"},
 		}},
 		{"an intact store counts as no copy", detectByTest("testing/sim", "TestIntactStoresAreCopiesWithoutTheirMemberTables"), []edit{
-			{"server/node/operator.go", "if n.hasStartedEmpty {", "if true {"},
+			{"server/node/operator.go", "if n.isRefilling.Load() {", "if true {"},
 		}},
 		{"an emptied member counts as a copy", detectByTest("testing/sim", "TestEmptiedMembersAreNoCopiesOfWhatStoppedMembersHave"), []edit{
 			{"server/node/operator.go", "Held.Subtract(incomplete.Subtract(", "Held.Subtract(incomplete[:0].Subtract("},

@@ -95,16 +95,16 @@ type Node struct {
 	checkpoints *checkpoint.Service
 	prune       *prune.Service
 	metering    *metering.Service
-	// hasStartedEmpty reports that the store had no record at the start of this process.
-	hasStartedEmpty bool
-	monitor         *monitor.Service
-	notary          *notary.Service
-	logKeeper       *logkeeper.Service
-	registrar       *registrar.Service
-	snapshotter     *snapshotter.Service
-	signer          *attest.Signer
-	departed        sched.Signal
-	neighbors       atomic.Pointer[neighborSet]
+	// isRefilling reports that the store had no record at the start of this process, and has not been seen complete since.
+	isRefilling atomic.Bool
+	monitor     *monitor.Service
+	notary      *notary.Service
+	logKeeper   *logkeeper.Service
+	registrar   *registrar.Service
+	snapshotter *snapshotter.Service
+	signer      *attest.Signer
+	departed    sched.Signal
+	neighbors   atomic.Pointer[neighborSet]
 	// getReachabilityAlarm and getHandshakeCount may be nil.
 	getReachabilityAlarm func() error
 	getHandshakeCount    func() int64

@@ -21,11 +21,11 @@ var _ api.Network = (*Node)(nil)
 
 // addOperatorServices adds the parts that serve operators and auditors.
 func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.Cache) {
-	n.hasStartedEmpty = n.isStoreEmpty()
+	n.isRefilling.Store(n.isStoreEmpty())
 	n.monitor = monitor.New(monitor.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
 		TakeSnapshot: n.takeSnapshot, ListMembers: n.membership.ListMembers, CountRange: n.store.CountRange, IsOverAllowance: n.metering.IsOverAllowance,
-	}, n.log, n.hasStartedEmpty)
+	}, n.log, n.isRefilling.Load())
 	retention := max(cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention), prunelog.MinRetention)
 	n.log.SetRetention(retention)
 	n.notary = notary.New(notary.Config{
@@ -61,7 +61,10 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 	// A joining node copies keys before it takes them over.
 	compared := localState.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(localState.Ledger.ListKeys(voting.StateFetching).Intersect(localState.Self.Reach)...)
 	snapshot.Held = compared.Subtract(n.replication.ListShortKeys()).Subtract(n.replication.Replacer.ListUnreplacedCells())
-	if n.hasStartedEmpty { // The sources of an incomplete cell may have lacked its records too.
+	if snapshot.Status.Voting && localState.Ledger.IsComplete() {
+		n.isRefilling.Store(false)
+	}
+	if n.isRefilling.Load() { // The sources of an incomplete cell may have lacked its records too.
 		incomplete := localState.Ledger.ListKeys(voting.StateIncomplete)
 		snapshot.Held = snapshot.Held.Subtract(incomplete.Subtract(selectKeysWithHistory(localState, incomplete)))
 	}
