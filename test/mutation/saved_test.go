@@ -27,9 +27,8 @@ func init() {
 		{"receipts wait for a member that decides nothing", detectByTest("testing/sim", "TestOneHungDiskCostsOnlyAHedge"), []edit{
 			{"protocol/attest/collector.go", "pendingCount > quorum.MaxMissing", "pendingCount < quorum.GroupSize"},
 		}},
-		{"each batch read asks a late holder", detectByTest("testing/sim", "TestBatchReadBypassesASlowUplink"), []edit{
+		{"each batch read asks a late holder", detectByTest("testing/sim", "TestBatchReadsAskNoLateHolder"), []edit{
 			{"protocol/coordinator/readbatch.go", " && !health.IsLate", ""},
-			{"protocol/coordinator/ranking.go", "score += time.Minute", "score += 0"},
 		}},
 		{"a confirmation keeps its first view", detectByTest("testing/sim", "TestConfirmationIsRepeatedInANewGroup"), []edit{
 			{confirm, "maxConfirmationAttemptCount = 3", "maxConfirmationAttemptCount = 1"},

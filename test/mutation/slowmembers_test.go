@@ -15,11 +15,8 @@ func init() {
 		{"2 refusals fail a write", detectByTest("testing/sim", "TestTwoRefusingForwardersFailNoWrite"), []edit{
 			{forward, "len(overloaded) == quorum.MaxMissing", "len(overloaded) == 1"},
 		}},
-		{"a batch read has no hedge", detectByTest("testing/sim", "TestBatchReadBypassesASlowUplink"), []edit{
-			{"protocol/coordinator/readbatch.go", "batchHedgeFactor = 4", "batchHedgeFactor = 100"},
-		}},
-		{"the hedge delay of a batch read is fixed", detectByTest("testing/sim", "TestBatchReadsAdaptToUniformlySlowReplies"), []edit{
-			{"protocol/coordinator/readbatch.go", "max(reply.Elapsed, minBatchLatency)", "minBatchLatency"},
+		{"a batch read abandons replies that are arriving", detectByTest("testing/sim", "TestBatchReadOnASlowDownlinkReadsEachRecordOnce"), []edit{
+			{"protocol/coordinator/readbatch.go", "Now().Add(batchTimeout)", "Now().Add(batchTimeout / 8)"},
 		}},
 		{"stalled peers get any number of writes", detectByTest("peer/rpc", "TestWritesForStalledPeersHoldBoundedMemory"), []edit{
 			{"peer/rpc/client.go", "bodySize > 0 && c.GetHealth(peer).IsStalled", "false"},

@@ -74,7 +74,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	runtime, peers := config.Runtime, &peerClient{config}
 	reader := &Reader{
-		peerClient: peers, cache: newRecordCache(config.Options.CacheBytes), batchLatency: latencyEstimate{mean: minBatchLatency},
+		peerClient: peers, cache: newRecordCache(config.Options.CacheBytes),
 		downlink:      flow.NewLink(runtime, config.Client, initialDownlinkBytes),
 		firstRequests: flow.NewLink(runtime, config.Client, initialFirstRequestCount*replica.SmallRecordSize),
 	}

@@ -48,8 +48,6 @@ type Reader struct {
 	*peerClient
 	cache      *recordCache
 	hedgeDelay latencyEstimate
-	// batchLatency is that of the replies to wire.MethodReadBatch.
-	batchLatency latencyEstimate
 	// These admit large reads, and the first request of each read, whose reply has up to replica.SmallRecordSize bytes.
 	downlink, firstRequests *flow.Link
 	// readCongestion observes the parts of large reads.
@@ -69,12 +67,6 @@ func (e *latencyEstimate) add(sample time.Duration) {
 	defer e.mutex.Unlock()
 	difference := min(sample, 4*e.mean+minHedgeDelay) - e.mean
 	e.mean, e.deviation = e.mean+difference/8, e.deviation+(max(difference, -difference)-e.deviation)/8
-}
-
-func (e *latencyEstimate) getMean() time.Duration {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.mean
 }
 
 // getUpperBound returns the mean plus deviationCount deviations.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -16,12 +15,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
-)
-
-// A holder's reply to a batch is late after batchHedgeFactor times the usual latency of such replies, which counts as at least minBatchLatency.
-const (
-	batchHedgeFactor = 4
-	minBatchLatency  = 100 * time.Millisecond
 )
 
 // ReadRecords implements api.Batches. Only a single read can show that a record is absent.
@@ -54,28 +47,24 @@ func checkBatchRecordSize(key record.Key, size int) error {
 	return nil
 }
 
-// requestSmallRecords asks one holder for each of the ascending keys, and returns what arrives before the remaining replies are late.
+// requestSmallRecords asks one holder for each of the ascending keys, and returns what arrives within batchTimeout.
 func (s *Reader) requestSmallRecords(keys []record.Key) map[record.Key]api.ReadOutcome {
 	view, received := s.Membership.GetLocalState().View, make(map[record.Key]api.ReadOutcome, len(keys))
 	keysByHolder := s.assignHolders(view, keys)
 	fanout := s.Client.NewFanout(transport.ClassRead, batchTimeout)
-	// Late replies count too, so that the wait adapts to a slow downlink and to slow disks.
-	fanout.Observe = func(reply rpc.Reply) { s.batchLatency.add(max(reply.Elapsed, minBatchLatency)) }
-	startedAt, timeout := s.Runtime.Now(), batchHedgeFactor*s.batchLatency.getMean()+s.getQueueingAllowance()
 	for _, member := range view.GetMembers(slices.SortedFunc(maps.Keys(keysByHolder), placement.Position.Compare)) {
 		if assigned := keysByHolder[member.Position()]; len(assigned) > 1 {
 			fanout.Send(member, wire.Encode(wire.MethodReadBatch, &assigned))
 		}
 	}
-	for {
-		reply, ok := fanout.ReceiveUnlessStalled(min(timeout, batchTimeout) - s.Runtime.Now().Sub(startedAt))
+	for deadline := s.Runtime.Now().Add(batchTimeout); ; {
+		reply, ok := fanout.ReceiveUnlessStalled(deadline.Sub(s.Runtime.Now()))
 		if !ok {
 			for _, late := range fanout.ListPending() {
 				s.markUnlessStalled(late)
 			}
 			return received
 		}
-		timeout = max(timeout, 2*reply.Elapsed) // Replies that share a queue arrive one after the other.
 		entries, _ := rpc.Decode[wire.EntryList](reply)
 		if reply.GetStatus() == wire.StatusNoReply {
 			s.markUnlessStalled(reply.Peer)
@@ -99,7 +88,7 @@ func (s *Reader) requestSmallRecords(keys []record.Key) map[record.Key]api.ReadO
 	}
 }
 
-// markUnlessStalled makes the next batches avoid a holder that has not replied although it answers pings, because its disk or its uplink may be slow.
+// markUnlessStalled makes the next batches avoid a holder that has not replied although it answers pings, because its disk may hang.
 func (s *Reader) markUnlessStalled(holder *identity.Member) {
 	if !s.Client.GetHealth(holder).IsStalled {
 		s.Client.MarkLate(holder)
