@@ -28,7 +28,7 @@ Every deletion had its outcome. These are single runs on loop devices in memory.
 A program that takes each released `reserve*` file at once still blocks the node, which then raises the alarm (`TestKnownBugTakenReserveBlocksAFullStore`). `statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.
 
 **A thin surplus.** A second tester, a model that did not write the code, made 2.3% of 900,000 records of 100 bytes surplus. No segment reached the threshold of 1/32, so the deletions used up the reserve and freed nothing.
-Once half of the part for compactions is used and nothing is due, the segment with the greatest dead share now gets a lower threshold: 512 bytes for each step, which is 1/256 with the smallest steps. The 21,829 surplus records then took 30 s.
+Once half of the part for compactions is used and nothing is due, the segment with the greatest dead share now gets a lower threshold: 512 bytes for each step, which is 1/256 with the smallest steps. The 21,829 surplus records then took 30 s. Open segments are left out: with them, 2 runs stalled with no reserve left, apparently spent on the footer that seals one.
 It costs up to 256 copied bytes for each freed byte with those steps, and 16,384 with the largest reserve, only while removals wait. A surplus below that share of every segment can still use up the reserve, which raises the alarm (`TestKnownBugVeryThinSurplusUsesUpTheReserve`, open): the padding of the outputs could take what such a compaction frees. `TestThinSurplusIsPrunedOnAFullFilesystem` shows the fix.
 
 **No space for state after the pruning.** The same tester stopped a node whose deletions had taken over half of the `reserve*` files. All remaining space had gone to the part for compactions, so the stop left no seal.

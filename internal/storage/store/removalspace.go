@@ -114,7 +114,8 @@ func (s *Store) requestEarlyCompaction(spare quota.Spare) {
 	defer s.mutex.Unlock()
 	var best *segment
 	for _, current := range s.segments {
-		isEligible := current.drain == nil && s.canRewrite(current) && s.getMovableBytes(current) > 0 && current.hasUrgentWaste(divisor)
+		// The footer that seals an open segment can exceed the spare space.
+		isEligible := current.state == stateSealed && current.drain == nil && s.canRewrite(current) && s.getMovableBytes(current) > 0 && current.hasUrgentWaste(divisor)
 		if isEligible && (best == nil || current.getDeadShare() > best.getDeadShare()) {
 			best = current
 		}

@@ -24,3 +24,14 @@ func TestKnownBugVeryThinSurplusUsesUpTheReserve(t *testing.T) {
 	})
 	knownbug.Expect(t, "K124", symptom)
 }
+
+func TestOpenSegmentIsNotCompactedEarly(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := f.putUnsorted(makeEqualRecords(1, 10_000, 100))
+		f.remove(records[:len(records)/50])
+		_, owner := f.findCopy(records[len(records)-1].Key)
+		if f.requestEarlyCompaction(f.account.MeasureSpare()); owner.state != stateAppending || owner.urgentWasteDivisor != 0 {
+			t.Errorf("the segment has state %v and urgentWasteDivisor %d, expected stateAppending and 0", owner.state, owner.urgentWasteDivisor)
+		}
+	})
+}
