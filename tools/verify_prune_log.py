@@ -623,29 +623,32 @@ class NetworkState:
         return position in states and states[position][-1].state != ABSENT
 
 
-def count_lost_deletions(position, logs, state, pruner_heads):
+def count_lost_deletions(position, logs, state, pruner_heads, first_file, fetch_time):
     """Verifies that each head of the member at position is found, has expired or is lost."""
     counts = [count for count, _ in pruner_heads] or [0]
     first_count, last_count, lost_counts = min(counts), max(counts), []
+    is_start_recent = first_file is not None and state.is_recent(first_file.created_at)
     for log in logs:
         for head in log.heads.get(position, []):
             if is_found(head, pruner_heads):
                 continue
+            date, is_later = log.compute_date(head.time), head.deletion_count > first_count
+            is_recent = state.is_recent(date, log.identity[0]) or (is_later and fetch_time is not None and date >= fetch_time - RECENT_NANOSECONDS)
             require(
-                not state.is_present(position) or not state.is_recent(log.compute_date(head.time), log.identity[0]),
+                not state.is_present(position) or not is_recent,
                 f"node {position.hex()} has removed, shortened or forked its log: its files have the counts "
                 f"{first_count} to {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
             )
-            if head.deletion_count > first_count:
+            if is_later:
                 lost_counts.append(head.deletion_count)
-    if not lost_counts:
-        return 0
-    return max(lost_counts) - (min(lost_counts) - 1 if min(lost_counts) < last_count else last_count)
+            elif is_recent:
+                is_start_recent = True
+    later_count = max(lost_counts) - min(min(lost_counts) - 1, last_count) if lost_counts else 0
+    return later_count + (first_count if is_start_recent else 0)
 
 
-def verify_first_files(files, state):
+def verify_first_files(first_files, state):
     """Verifies that no present member lacks files that cannot have expired."""
-    first_files = {file.pruner[1]: file for file in sorted(files, key=lambda file: -file.index)}
     for position, file in first_files.items():
         require(
             file.deletion_count == 0 or not state.is_present(position) or not state.is_recent(file.created_at),
@@ -669,16 +672,19 @@ def verify_witnesses(logs_by_identity, state):
             )
 
 
-def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notaries):
+def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notaries, fetch_time):
     """Verifies that nothing is withheld, and returns the number of lost deletions."""
     logs, state = logs_by_identity.values(), NetworkState(logs_by_identity, running_notaries)
     if not state.current_logs:
         reason = "the given files have no log of an unrevoked notary that was running during the last fetch"
         require(running_notaries is None, f"the audit cannot show that no log is withheld: {reason}")
         return 0
-    positions = sorted({position for log in logs for position in log.heads})
-    lost_count = sum(count_lost_deletions(position, logs, state, heads_by_pruner[position]) for position in positions)
-    verify_first_files(files, state)
+    first_files = {file.pruner[1]: file for file in sorted(files, key=lambda file: -file.index)}
+    positions = sorted({position for log in logs for position in log.heads} | first_files.keys())
+    lost_count = sum(
+        count_lost_deletions(position, logs, state, heads_by_pruner[position], first_files.get(position), fetch_time) for position in positions
+    )
+    verify_first_files(first_files, state)
     verify_witnesses(logs_by_identity, state)
     return lost_count
 
@@ -819,6 +825,13 @@ def read_running_notaries(paths):
     return set(map(bytes.fromhex, lines)) if files else None
 
 
+def read_fetch_time(paths):
+    """Returns the latest time, in nanoseconds, in the .fetched-at files of the directories among paths, or None if there is no such file."""
+    texts = [(path / ".fetched-at").read_text(errors="replace").strip() for path in paths if (path / ".fetched-at").exists()]
+    require(all(re.fullmatch("[0-9]+", text) and int(text) < 1 << 40 for text in texts), ".fetched-at is not a number of seconds")
+    return max((int(text) * 10**9 for text in texts), default=None)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", required=True, type=pathlib.Path, help="the network file")
@@ -832,7 +845,7 @@ def main():
         parser.error("--gateway is empty, expected a URL")
     try:
         network, paths = Network(arguments.network), [file for path in arguments.paths for file in list_files(path)]
-        running_notaries = read_running_notaries(arguments.paths)
+        running_notaries, fetch_time = read_running_notaries(arguments.paths), read_fetch_time(arguments.paths)
         # A running notary records further heads, which prune logs that were read before its log would lack.
         copies = [NetworkLog(path, network) for path in paths if path.suffix == ".netlog"]
         # A running member may have started a file since the first listing.
@@ -840,7 +853,7 @@ def main():
         files = verify_chains([LogFile(path, network.authority, network.ring_count) for path in paths if path.suffix != ".netlog"])
         logs = select_network_logs(copies, files, network)
         heads_by_pruner = collect_heads(files)
-        lost_count = verify_completeness(files, logs, heads_by_pruner, running_notaries)
+        lost_count = verify_completeness(files, logs, heads_by_pruner, running_notaries, fetch_time)
         group_counts, problems = verify_groups(files, logs, heads_by_pruner)
         confirmed = [deletion for file in files for deletion in file.deletions]
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]

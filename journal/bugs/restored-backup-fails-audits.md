@@ -7,3 +7,13 @@
 - **Limit.** The member still fails audits for 25 days or until it departs. Its deletions are missing, and nothing tells it from a member that has removed them. To end that sooner needs a new statement of the authority.
 - **Cost.** A member that removed entries over 25 days ago, or forked its log and departed, passes a default audit with a `lost_log` notice.
 - **Tests.** The "backup" cases of `TestVerifyNotarizedLog`. `TestKnownBugRestoredBackupFailsTheAudit` shows the limit.
+
+## A bug of this fix: one wrong clock aged every head
+
+- **Found by** a model that did not write the fix, on real processes.
+- **Symptom.** The only notary started once with its clock 30 days ahead. A present member then removed its log, and both verifiers exited 0.
+- **Cause.** A notary's dates never go back, so the audit took heads that were seconds old for 30 days old.
+- **Fix.** The fetch saves its own time in `.fetched-at`. A missing head after the start of a member's files is fatal unless it is old on that clock too.
+- **Rejected.** The verifier's clock would change the verdict on unchanged files. The same rule for earlier heads would require expired files while a notary's dates are ahead.
+- **Cost.** While they are ahead, a restored member fails audits for that much longer, unless it departs or that notary's role is revoked.
+- **Tests.** The case "removed log and the only clock ahead", and `TestFetchSavesItsTime`.

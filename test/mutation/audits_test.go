@@ -2,7 +2,7 @@ package mutation
 
 func init() {
 	const restart, current, verify = "storage/networklog/restart.go", "storage/prunelog/currentlogs.go", "storage/prunelog/verify.go"
-	const networkLogs = "cli/logaudit/networklogs.go"
+	const networkLogs, withheld = "cli/logaudit/networklogs.go", "storage/prunelog/withheld.go"
 	detectByCase := func(name string) detector {
 		return detectByTest("storage/prunelog", "TestVerifyNotarizedLog/"+name+" rings 1")
 	}
@@ -18,7 +18,11 @@ func init() {
 		{"log of a departed notary is current", detectByCase("departed notary whose clock was ahead"), []edit{{current, `running.path != "" &&`, "false &&"}}},
 		{"one clock dates the audit", detectByCase("removed log and a clock that was ahead"), []edit{{current, "current[(len(current)-1)/2]", "current[len(current)-1]"}}},
 		{"future head stays recent", detectByCase("expired head on a clock that is ahead"), []edit{{current, "isGiven && date.Before", "false && isGiven && date.Before"}}},
-		{"audit without a notary passes", detectByCase("no running notary"), []edit{{"storage/prunelog/withheld.go", `n.options.running.path != "" {`, "false {"}}},
+		{"audit without a notary passes", detectByCase("no running notary"), []edit{{withheld, `n.options.running.path != "" {`, "false {"}}},
+		{"only notary dates the audit", detectByCase("removed log and the only clock ahead"), []edit{{withheld, "!fetchedAt.IsZero()", "false"}}},
+		{"fork with an equal count loses nothing", detectByCase("fork with an equal count"), []edit{{withheld, "p.lowestLater.count <= last", "p.lowestLater.count < last"}}},
+		{"recent start of a leaver expires", detectByCase("recent start of a lost node"), []edit{{withheld, "isRecent := first > 0 &&", "isRecent := false &&"}}},
+		{"recent head of a leaver expires", detectByCase("recent head of a lost node"), []edit{{withheld, "isRecent || state", "isRecent && state"}}},
 		{"strict audit passes a lost deletion", byStrict, []edit{{verify, " && r.LostDeletionCount == 0", ""}}},
 		{"strict audit passes an unconfirmed deletion", byStrict, []edit{{verify, " && r.UnconfirmedCount == 0", ""}}},
 		{"stopped notary counts as running", detectByTest("cli/logaudit", "TestOnlyANotaryThatAttestsCountsAsRunning"), []edit{

@@ -19,7 +19,7 @@ func init() {
 			{groups, "isWithinHalfRing(span, l.ring.GetRingCount()) &&", ""},
 		}},
 		{"recent head expires", byAudit, []edit{{withheld, "state.isRecent(notary, head.date) {", "state.isRecent(notary, head.date) && head.count > first {"}}},
-		{"recent file expires", byAudit, []edit{{withheld, "&& !p.files[0].createdAt.Before(state.date.Add(-recentAge))", "&& false"}}},
+		{"recent file expires", byAudit, []edit{{withheld, "if first > 0 && p.hasRecentStart(state) {", "if false {"}}},
 		{"network log may be withheld", byAudit, []edit{{withheld, "(!isGiven || !log.HasCheckpoint(checkpoint))", "isGiven && !log.HasCheckpoint(checkpoint)"}}},
 		{"unfetched network log is required", byAudit, []edit{{withheld, "&& witness.IsSettled(witnessed.Time)", ""}}},
 		{"notary witnesses nothing", detectByTest("testing/sim", "TestWithheldNetworkLogFailsAFirstAudit"), []edit{

@@ -89,8 +89,11 @@ func (l *listedMember) listOwnNetworkLogs() []client.PruneLogFile {
 	return slices.CompactFunc(files, func(a, b client.PruneLogFile) bool { return a.Name == b.Name })
 }
 
-// saveRunningNotaries replaces prunelog.RunningNotariesFile.
+// saveRunningNotaries replaces prunelog.FetchTimeFile and prunelog.RunningNotariesFile.
 func (m *Mirror) saveRunningNotaries(keys []identity.PublicKey) error {
+	if err := renameio.WriteFile(filepath.Join(m.directory, prunelog.FetchTimeFile), fmt.Appendln(nil, time.Now().Unix()), 0o644); err != nil {
+		return err
+	}
 	var content []byte
 	for _, key := range keys {
 		content = fmt.Appendln(content, key)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -20,6 +21,30 @@ import (
 // RunningNotariesFile, in the directory of an audit of the whole network, has the public key of each notary whose
 // current log the last fetch has copied, one per line.
 const RunningNotariesFile = ".running-notaries"
+
+// FetchTimeFile, beside RunningNotariesFile, has the time of the last fetch on the auditor's clock, in seconds since the Unix epoch.
+const FetchTimeFile = ".fetched-at"
+
+// readFetchTime returns the latest time in the files named FetchTimeFile of the directories among paths, or the zero time if there is none.
+func readFetchTime(paths []string) (latest time.Time, _ error) {
+	for _, directory := range paths {
+		path := filepath.Join(directory, FetchTimeFile)
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+			continue
+		} else if err != nil {
+			return time.Time{}, err
+		}
+		seconds, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 40)
+		if err != nil {
+			return time.Time{}, fmt.Errorf("%s: %w", path, err)
+		}
+		if fetchedAt := time.Unix(int64(seconds), 0); fetchedAt.After(latest) {
+			latest = fetchedAt
+		}
+	}
+	return latest, nil
+}
 
 // notaryList is the content of the files named RunningNotariesFile. path is that of the last, or empty if there is none.
 type notaryList struct {

@@ -141,6 +141,23 @@ func listCurrentLogCases() []auditCase {
 			ahead.signCheckpoint(1).signCheckpoint(recentMinutes + 2)
 			f.alterSigned = func(log signedLog) { log[0] = nil }
 		}},
+		{"removed log and the only clock ahead", withheld, func(f *auditFixture) {
+			f.startFounder(0).recordDeletions(100)
+			f.restartFounder(yearMinutes, 0)
+			f.fetchedAt = testTime.Add(recentAge + 104*time.Minute)
+			removeLog(f)
+		}},
+		{"head that is old on every clock", lost, func(f *auditFixture) {
+			f.startFounder(0).recordDeletions(100)
+			f.restartFounder(yearMinutes, 0)
+			f.fetchedAt = testTime.Add(recentAge + 106*time.Minute)
+			removeLog(f)
+		}},
+		{"fork with an equal count", restored, func(f *auditFixture) {
+			n := f.startFounder(0)
+			n.encoder.AddHead(testPruner.certificate, proof.LogHead{DeletionCount: draftDeletionCount})
+			n.signCheckpoint(1).recordDeletions(100).recordState(200, networklog.StateAbsent, testPruner)
+		}},
 		{"recently restored backup", withheld, func(f *auditFixture) { restoreBackup(f).signCheckpoint(recentMinutes + 1) }},
 		{"backup that was restored long ago", restored, func(f *auditFixture) { restoreBackup(f).signCheckpoint(recentMinutes + 2) }},
 		{"restored backup of a departed member", restored, func(f *auditFixture) {

@@ -47,6 +47,8 @@ type auditFixture struct {
 	alterSigned func(signedLog)
 	// runningNotaries, if it is not nil, is the content of RunningNotariesFile.
 	runningNotaries []byte
+	// fetchedAt, unless it is zero, is the time in FetchTimeFile.
+	fetchedAt time.Time
 }
 
 func newAuditFixture(network *identity.Network) *auditFixture {
@@ -269,6 +271,7 @@ func listJoinCases() []auditCase {
 func listExpiryCases() []auditCase {
 	withheld := auditVerdict{Reason: "node " + testPruner.certificate.Position.String() + " has removed, shortened or forked its log"}
 	rest := auditVerdict{VerifiedCount: 6 * draftKeyCount}
+	lost := auditVerdict{VerifiedCount: rest.VerifiedCount, LostCount: 3 * draftKeyCount}
 	expire := func(continueLog func(*testNotary)) func(*auditFixture) {
 		return func(f *auditFixture) {
 			continueLog(f.startFounder(0).recordDeletions(100))
@@ -284,7 +287,13 @@ func listExpiryCases() []auditCase {
 		{"expired file", rest, expire(func(n *testNotary) { n.signCheckpoint(recentMinutes + 1) })},
 		{"backdated file with a recent head", withheld, expire(func(n *testNotary) { addHead(n).signCheckpoint(recentMinutes + 200) })},
 		{"expired file with a head", rest, expire(func(n *testNotary) { addHead(n).signCheckpoint(recentMinutes + 201) })},
-		{"recent file of a lost node", rest, expire(func(n *testNotary) { addHead(n).recordState(300, networklog.StateAbsent, testPruner) })},
+		{"recent file of a lost node", lost, expire(func(n *testNotary) { addHead(n).recordState(300, networklog.StateAbsent, testPruner) })},
+		{"recent start of a lost node", lost, expire(func(n *testNotary) { n.recordState(recentMinutes, networklog.StateAbsent, testPruner) })},
+		{"recent head of a lost node", lost, expire(func(n *testNotary) { addHead(n).recordState(recentMinutes+200, networklog.StateAbsent, testPruner) })},
+		{"expired file of a lost node", rest, expire(func(n *testNotary) { addHead(n).recordState(recentMinutes+201, networklog.StateAbsent, testPruner) })},
+		{"expired file with a head after the fetch", rest, expire(func(n *testNotary) {
+			addHead(n).signCheckpoint(recentMinutes + 201).fixture.fetchedAt = testTime
+		})},
 	}
 }
 
@@ -410,6 +419,9 @@ func (f *auditFixture) writeTo(t *testing.T, directory string) string {
 	signed.writeTo(t, directory)
 	if f.runningNotaries != nil {
 		writeFile(t, filepath.Join(directory, RunningNotariesFile), f.runningNotaries)
+	}
+	if !f.fetchedAt.IsZero() {
+		writeFile(t, filepath.Join(directory, FetchTimeFile), fmt.Appendln(nil, f.fetchedAt.Unix()))
 	}
 	for index, notary := range f.notaries {
 		writeFile(t, filepath.Join(directory, fmt.Sprint(index, networklog.Extension)), notary.content)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,7 @@ type VerifyOptions struct {
 	// windowBytes replaces defaultWindowBytes, unless it is zero.
 	windowBytes int64
 	running     notaryList
+	fetchedAt   time.Time
 }
 
 // Report is the result of a verification.
@@ -120,6 +122,9 @@ func Verify(ctx context.Context, paths []string, options VerifyOptions) (Report,
 	sources, err := findOSSources(paths)
 	if err == nil {
 		options.running, err = readRunningNotaries(paths)
+	}
+	if err == nil {
+		options.fetchedAt, err = readFetchTime(paths)
 	}
 	if err != nil {
 		return Report{}, err

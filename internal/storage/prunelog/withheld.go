@@ -19,7 +19,9 @@ type prunerSummary struct {
 	position placement.Position
 	files    []*fileSummary
 	// latestMissing has the latest missing head that each notary has recorded. Their clocks may differ.
-	latestMissing map[identity.PublicKey]missingHead
+	// latestEarlier has the latest of those up to the start of the files, and latestLater is the latest other one of any notary.
+	latestMissing, latestEarlier map[identity.PublicKey]missingHead
+	latestLater                  missingHead
 	// highestEarlier is the missing head with the greatest count up to the start of the files.
 	highestEarlier missingHead
 	// lowestLater and highestLater are the other missing heads with the least and the greatest count.
@@ -43,7 +45,7 @@ func (p *prunerSummary) getCounts() (first, last int64) {
 
 func (p *prunerSummary) addMissingHead(notary identity.PublicKey, head missingHead) {
 	if p.latestMissing == nil {
-		p.latestMissing = map[identity.PublicKey]missingHead{}
+		p.latestMissing, p.latestEarlier = map[identity.PublicKey]missingHead{}, map[identity.PublicKey]missingHead{}
 	}
 	if head.date.After(p.latestMissing[notary].date) {
 		p.latestMissing[notary] = head
@@ -52,7 +54,13 @@ func (p *prunerSummary) addMissingHead(notary identity.PublicKey, head missingHe
 		if head.count > p.highestEarlier.count {
 			p.highestEarlier = head
 		}
+		if head.date.After(p.latestEarlier[notary].date) {
+			p.latestEarlier[notary] = head
+		}
 		return
+	}
+	if head.date.After(p.latestLater.date) {
+		p.latestLater = head
 	}
 	if p.lowestLater.count == 0 || head.count < p.lowestLater.count {
 		p.lowestLater = head
@@ -63,7 +71,8 @@ func (p *prunerSummary) addMissingHead(notary identity.PublicKey, head missingHe
 }
 
 // findWithheld returns a problem if the member is present and its files lack something recent.
-func (p *prunerSummary) findWithheld(state networkState) (_ Problem, isWithheld bool) {
+// fetchedAt is the auditor's time, or zero. Unlike the dates of state, it does not advance with a notary's wrong clock.
+func (p *prunerSummary) findWithheld(state networkState, fetchedAt time.Time) (_ Problem, isWithheld bool) {
 	if !state.isPresent[p.position] {
 		return Problem{}, false
 	}
@@ -72,24 +81,48 @@ func (p *prunerSummary) findWithheld(state networkState) (_ Problem, isWithheld 
 		prefix := fmt.Sprintf("node %s has removed, shortened or forked its log: ", p.position)
 		return Problem{File: file, Reason: prefix + fmt.Sprintf(format, arguments...)}, true
 	}
+	describeHead := func(head missingHead) (Problem, bool) {
+		return describe(head.logName, "it reported a head with %d deletions on %s, which is not in its given files with the counts %d to %d",
+			head.count, head.date.UTC().Format(time.DateOnly), first, last)
+	}
 	for _, notary := range slices.SortedFunc(maps.Keys(p.latestMissing), func(a, b identity.PublicKey) int { return slices.Compare(a[:], b[:]) }) {
 		if head := p.latestMissing[notary]; state.isRecent(notary, head.date) {
-			return describe(head.logName, "it reported a head with %d deletions on %s, which is not in its given files with the counts %d to %d",
-				head.count, head.date.UTC().Format(time.DateOnly), first, last)
+			return describeHead(head)
 		}
 	}
-	if first > 0 && !p.files[0].createdAt.Before(state.date.Add(-recentAge)) {
+	if p.latestLater.count > 0 && !fetchedAt.IsZero() && !p.latestLater.date.Before(fetchedAt.Add(-recentAge)) {
+		return describeHead(p.latestLater)
+	}
+	if first > 0 && p.hasRecentStart(state) {
 		return describe(p.files[0].name, "its given files start on %s, after %d deletions, too recently for those to have expired",
 			p.files[0].createdAt.Format(time.DateOnly), first)
 	}
 	return Problem{}, false
 }
 
-// countLostDeletions returns a lower bound for the reported deletions that the files lack. After a restore from a backup,
+// hasRecentStart reports whether the first file, which must exist, is too recent for its predecessor to have expired.
+func (p *prunerSummary) hasRecentStart(state networkState) bool {
+	return !p.files[0].createdAt.Before(state.date.Add(-recentAge))
+}
+
+// countUnexpiredDeletions returns the deletions before the files if the last of the missing files cannot have expired, and otherwise 0.
+func (p *prunerSummary) countUnexpiredDeletions(state networkState) int64 {
+	first, _ := p.getCounts()
+	isRecent := first > 0 && p.hasRecentStart(state)
+	for notary, head := range p.latestEarlier {
+		isRecent = isRecent || state.isRecent(notary, head.date)
+	}
+	if !isRecent {
+		return 0
+	}
+	return first
+}
+
+// countLostDeletions counts the reported deletions after the start of the files that they lack. After a restore from a backup,
 // the files continue with other deletions under the same counts.
 func (p *prunerSummary) countLostDeletions() int64 {
 	_, last := p.getCounts()
-	if p.lowestLater.count > 0 && p.lowestLater.count < last {
+	if p.lowestLater.count > 0 && p.lowestLater.count <= last {
 		return p.highestLater.count - p.lowestLater.count + 1
 	}
 	return max(0, p.highestLater.count-last)
@@ -104,13 +137,17 @@ func (n *notarization) checkWithholding() {
 	}
 	for _, position := range slices.SortedFunc(maps.Keys(n.pruners), placement.Position.Compare) {
 		pruner := n.pruners[position]
-		if problem, isWithheld := pruner.findWithheld(state); isWithheld {
+		if problem, isWithheld := pruner.findWithheld(state, n.options.fetchedAt); isWithheld {
 			n.problems.add(problem)
 			continue
 		}
 		n.notices.add(NoticeExpiredHead, pruner.highestEarlier.logName, 0, int(pruner.highestEarlier.count))
-		if lostCount := pruner.countLostDeletions(); lostCount > 0 {
-			n.notices.add(NoticeLostLog, pruner.highestLater.logName, 0, int(lostCount))
+		lostCount, file := pruner.countLostDeletions(), pruner.highestLater.logName
+		if unexpiredCount := pruner.countUnexpiredDeletions(state); hasCurrentLog && unexpiredCount > 0 {
+			lostCount, file = lostCount+unexpiredCount, pruner.files[0].name
+		}
+		if lostCount > 0 {
+			n.notices.add(NoticeLostLog, file, 0, int(lostCount))
 			n.report.LostLogs = append(n.report.LostLogs, LostLog{Pruner: position, DeletionCount: lostCount})
 			n.report.LostDeletionCount += lostCount
 		}
