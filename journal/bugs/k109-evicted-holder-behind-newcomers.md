@@ -7,6 +7,7 @@
   An activation is a digest of position, incarnation and state sequence in the form of a tenure, so no format changes, and older nodes ignore it. A checkpoint is due whenever the radius exceeds 14, and not only after an eviction: a distant member can be lost in the very outage that needs it.
 - **Rejected, by reading.** Listing every eviction in each checkpoint: 24,000 a day at the target size, and one since the last checkpoint would stall every cell. A radius of 64 for both: the same bug with more joins.
 - **Limits.** After a recovery no checkpoint has the new activations, and a search of the whole ring would never end in a large network, so it stops at 64 founders of the generation, which is [an open bug](recovery-search-radius.md). An accepted loss of the range waives the evictions beyond the nearby members.
+  Later changes: [the waiver](accepted-loss-waives-later-evictions.md), and [when a checkpoint is due](late-members-widen-the-search.md).
 - **Cost.** A checkpoint has about 22 more tenures. A network that has outgrown its founders writes checkpoints before its first departure. A group that loses its checkpoints now waits for the evictions of the whole radius. Checkpoints of aa26e3ce have no activations, so a crash of a whole group before its first new ones is such a case.
   With checkpoints, rule 3 needs the 14 nearby members in place of 64.
 

@@ -131,13 +131,13 @@ func (c *creator) listDueCoverage(localState *membership.LocalState, keys record
 	for _, bounds := range splitAtRings(keys, localState.Ring.GetRingCount()) {
 		nearby := localState.ListEvictedTenures(bounds, 0)
 		for _, part := range outdated.Intersect(record.RangeSet{bounds}) {
-			if !c.hasCheckpoint(part, slices.Concat(nearby, localState.ListMarkers(), c.listRequiredActivations(localState, part))) {
+			if !c.hasCheckpoint(part, slices.Concat(nearby, localState.ListMarkers(), localState.ListRequiredActivations(part))) {
 				unresolved = record.AppendRange(unresolved, part)
 			}
 		}
 		var evicted []voting.Tenure
 		for cell := range localState.Ring.SplitCells(resolved.Intersect(record.RangeSet{bounds})) {
-			required := slices.Concat(nearby, c.listRequiredActivations(localState, cell.Range))
+			required := slices.Concat(nearby, localState.ListRequiredActivations(cell.Range))
 			if c.hasCheckpoint(cell.Range, selectCoverable(localState, cellreport.Coverage{Keys: cell.Range, Evicted: required})) {
 				continue
 			}
@@ -148,19 +148,6 @@ func (c *creator) listDueCoverage(localState *membership.LocalState, keys record
 		}
 	}
 	return due, unresolved
-}
-
-// listRequiredActivations returns none if the valid checkpoints of cell keep its search radius within the nearby members.
-// A distant member can depart at any time, so the checkpoint must not wait for that.
-func (c *creator) listRequiredActivations(localState *membership.LocalState, cell record.Range) []voting.Tenure {
-	if localState.IsSearchRadiusNearby(cell, func(voting.Tenure) bool { return false }) {
-		return nil
-	}
-	coverage := c.getValidCoverage(cell)
-	if localState.IsSearchRadiusNearby(cell, func(activation voting.Tenure) bool { return coverage.ListKeys(activation).Covers(cell) }) {
-		return nil
-	}
-	return localState.ListActivations(cell, 0)
 }
 
 // mayCreate is false on a stale side, whose comparisons miss the records of the other side.

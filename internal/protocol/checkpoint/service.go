@@ -1,5 +1,5 @@
-// Package checkpoint keeps a range checkpoint for each resolved cell that is near an eviction, needs a marker or has a large
-// search radius, and checks checkpoints against the store.
+// Package checkpoint keeps a range checkpoint for each resolved cell that is near an eviction, needs a marker or is near an
+// activation, and checks checkpoints against the store.
 // Creating one needs no message. Package voting has the rules, and journal/decisions/range-checkpoints.md the reasons.
 //
 // Invariants:

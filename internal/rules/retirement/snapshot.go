@@ -95,6 +95,9 @@ func (l *Listing) Omits(tenure Tenure) bool {
 	return listed&l.flag == 0
 }
 
+// Lists reports whether tenure was present.
+func (l *Listing) Lists(tenure Tenure) bool { return tenure.Incarnation < l.Floor && !l.Omits(tenure) }
+
 // MayCover reports whether a complete member's checkpoint of a range may cover the marker. isCompared reports that it has begun
 // and completed a comparison there since it had the snapshot: that obtains the records of the omitted tenures that it never saw.
 // holders has the members of its groups there, and its unresolved former holders.

@@ -24,7 +24,7 @@ func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 const maxNamedDistantCount = 64
 
 // appendDistantEvictions is appendForgottenEvictions for Survey.DistantEvicted. If those are too many to name, the marker stands for them,
-// because the accepted loss that its alarm asks for applies to them too.
+// because the accepted loss that its alarm asks for applies to those before the latest snapshot. The rest is named after that.
 func (s *Survey) appendDistantEvictions(evicted []Tenure) []Tenure {
 	namedCount := len(evicted)
 	for _, tenure := range s.DistantEvicted {
@@ -32,7 +32,7 @@ func (s *Survey) appendDistantEvictions(evicted []Tenure) []Tenure {
 		case slices.Contains(evicted, tenure) || !s.isForgotten(tenure):
 		case len(evicted) < namedCount+maxNamedDistantCount:
 			evicted = append(evicted, tenure)
-		case s.Marker.IsMarker():
+		case s.Marker.IsMarker() && s.FindPresence(s.Marker) != PresenceGone:
 			return append(evicted[:namedCount], s.Marker)
 		default:
 			return evicted

@@ -8,12 +8,18 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
 
-// FallbackSearchRadius is the search radius after a recovery of the network or an accepted loss, which leave no evidence for another.
+// FallbackSearchRadius is how many members from before a recovery of the network or an accepted loss end the search.
+// Those events leave no evidence for another radius.
 const FallbackSearchRadius = 64
 
 // GetActivation returns the cellreport.NewActivation of member, which is active.
 func GetActivation(member *identity.Member) Tenure {
 	return cellreport.NewActivation(Tenure{Position: member.Position(), Incarnation: member.Incarnation}, member.GetStateSequence())
+}
+
+// IsOriginalFounder reports whether member, which is active, has been so since the network was created.
+func IsOriginalFounder(member *identity.Member) bool {
+	return member.Incarnation == 0 && member.GetStateSequence() == 0
 }
 
 // ComputeSearchRadius returns the rank in nearest, the members in ascending order of their distance from a key, from which on no disk
@@ -26,7 +32,7 @@ func ComputeSearchRadius(nearest iter.Seq[*identity.Member], isCovered func(acti
 	for member := range nearest {
 		switch {
 		case member.GetState() != identity.StateActive:
-		case member.Incarnation == 0 && member.GetStateSequence() == 0, isCovered(GetActivation(member)):
+		case IsOriginalFounder(member), isCovered(GetActivation(member)):
 			coveredCount++
 		case member.Incarnation != 0 && member.GetRelativeIncarnation() == 0:
 			recoveredCount++
@@ -37,4 +43,22 @@ func ComputeSearchRadius(nearest iter.Seq[*identity.Member], isCovered func(acti
 		radius++
 	}
 	return radius
+}
+
+// LimitSearchRadius returns the rank in nearest of the FallbackSearchRadius-th active member whose tenure precedes an accepted loss,
+// and true. It returns radius and false if that is lower. Later members do not count: they can have displaced the holder of a later record.
+func LimitSearchRadius(nearest iter.Seq[*identity.Member], precedesLoss func(Tenure) bool, radius int) (limit int, isLimited bool) {
+	rank, precedingCount := 0, 0
+	for member := range nearest {
+		if rank++; rank > radius {
+			break
+		}
+		if member.GetState() == identity.StateActive && precedesLoss(Tenure{Position: member.Position(), Incarnation: member.Incarnation}) {
+			precedingCount++
+		}
+		if precedingCount == FallbackSearchRadius {
+			return rank, true
+		}
+	}
+	return radius, false
 }

@@ -1,12 +1,14 @@
 package memberview
 
 import (
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -21,27 +23,32 @@ type DistantMembers struct {
 	IsTruncated bool
 }
 
-func (v *View) computeSearchRadius(key record.Key, isCovered func(voting.Tenure) bool, maxRadius int) int {
-	return voting.ComputeSearchRadius(func(yield func(*identity.Member) bool) {
+// walkNearestActive yields the active members and the local node in ascending order of their distance from key.
+func (v *View) walkNearestActive(key record.Key) iter.Seq[*identity.Member] {
+	return func(yield func(*identity.Member) bool) {
 		for position := range v.GetActiveRing().WalkNearest(key) {
 			if !yield(v.GetMember(position)) {
 				return
 			}
 		}
-	}, isCovered, maxRadius)
+	}
 }
 
 // ListDistant returns the members that can have a saved record of cell which no checkpoint lists, within maxRadius active members of
-// either end. isCovered is as in voting.ComputeSearchRadius. An accepted loss in cell applies to every eviction that is not nearby.
+// either end. isCovered is as in voting.ComputeSearchRadius.
+//
+// An accepted loss in cell was signed after the latest snapshot. It waives only the evictions that this snapshot omits,
+// and only members that this snapshot lists count towards the end of the search.
 func (v *View) ListDistant(cell record.Range, isCovered func(voting.Tenure) bool, maxRadius int) (distant DistantMembers) {
-	isLossAccepted := v.GetLostKeys().Covers(cell)
-	if isLossAccepted {
-		maxRadius = voting.FallbackSearchRadius
+	var waived retirement.Listing
+	if v.GetLostKeys().Covers(cell) {
+		waived = v.GetSnapshot().Listing
 	}
 	var evicted []*identity.Member
 	for _, key := range []record.Key{cell.First, cell.Last} {
-		radius := v.computeSearchRadius(key, isCovered, maxRadius)
-		distant.IsTruncated = distant.IsTruncated || radius == maxRadius && !isLossAccepted
+		radius := voting.ComputeSearchRadius(v.walkNearestActive(key), isCovered, maxRadius)
+		radius, isLimited := voting.LimitSearchRadius(v.walkNearestActive(key), waived.Lists, radius)
+		distant.IsTruncated = distant.IsTruncated || radius == maxRadius && !isLimited
 		isInRadius := v.newNearbyFilter(key, radius)
 		for position := range v.PresentRing.WalkNearest(key) {
 			member := v.GetMember(position)
@@ -49,37 +56,45 @@ func (v *View) ListDistant(cell record.Range, isCovered func(voting.Tenure) bool
 				break
 			}
 		}
-		if len(v.Evicted) > 0 && !isLossAccepted {
+		if len(v.Evicted) > 0 {
 			evicted = v.evictionIndex.appendNearest(evicted, key, isInRadius)
 		}
 	}
-	distant.Present, distant.Evicted = sortDistinct(distant.Present), listDepartedTenures(sortDistinct(evicted))
+	distant.Present = sortDistinct(distant.Present)
+	distant.Evicted = slices.DeleteFunc(listDepartedTenures(sortDistinct(evicted)), waived.Omits)
 	return distant
 }
 
-// IsSearchRadiusNearby reports whether the search radius of cell ends within the nearby members.
-func (v *View) IsSearchRadiusNearby(cell record.Range, isCovered func(voting.Tenure) bool) bool {
-	return v.ActiveCount < nearbyActiveCount || !slices.ContainsFunc([]record.Key{cell.First, cell.Last}, func(key record.Key) bool {
-		return v.computeSearchRadius(key, isCovered, nearbyActiveCount+1) > nearbyActiveCount
-	})
+// ListRequiredActivations returns those that a checkpoint of cell must cover: of every nearby member but the original founders.
+// Any of the nearby members can return from an eviction while cell is incomplete, and then no longer bounds the search radius.
+func (v *View) ListRequiredActivations(cell record.Range) []voting.Tenure {
+	return listActivations(slices.DeleteFunc(v.listActiveNear(cell, 0), voting.IsOriginalFounder))
 }
 
 // ListActivations returns those of the active members near either end of cell, and of margin further ones.
 // It returns none while the search radius of every cell is nearby.
-func (v *View) ListActivations(cell record.Range, margin int) (activations []voting.Tenure) {
+func (v *View) ListActivations(cell record.Range, margin int) []voting.Tenure {
+	return listActivations(v.listActiveNear(cell, margin))
+}
+
+// listActiveNear returns the members of ListActivations, ascending by position. They can include the local node in any state.
+func (v *View) listActiveNear(cell record.Range, margin int) (members []*identity.Member) {
 	if v.ActiveCount < nearbyActiveCount {
 		return nil
 	}
-	var members []*identity.Member
 	for _, key := range []record.Key{cell.First, cell.Last} {
 		endLength := len(members) + nearbyActiveCount + margin
-		for position := range v.GetActiveRing().WalkNearest(key) {
-			if members = append(members, v.GetMember(position)); len(members) == endLength {
+		for member := range v.walkNearestActive(key) {
+			if members = append(members, member); len(members) == endLength {
 				break
 			}
 		}
 	}
-	for _, member := range sortDistinct(members) {
+	return sortDistinct(members)
+}
+
+func listActivations(members []*identity.Member) (activations []voting.Tenure) {
+	for _, member := range members {
 		if member.GetState() == identity.StateActive {
 			activations = append(activations, voting.GetActivation(member))
 		}
