@@ -16,4 +16,6 @@
   | Reads of 4 KiB | 18,604, 19,181, 18,398 | 18,157, 21,079, 21,692 |
 
   The rows of 4 KiB precede the condition on the first hop. Without it, busy processors caused hedges, and a burst of 400 MiB fell from 17.1 to 14.7 uploads of 4 MiB a second. With it, that is 18.5 and 18.2.
-- **Tests.** `TestSlowForwardersAreBypassed`, `TestTwoRefusingForwardersFailNoWrite`, `TestSlowGroupGetsFewHedges`.
+- **One refusal counted three times.** A model that did not write the fix found that 0.1 to 1% of the uploads still got 429, with 2 of 14 members at 1 Mbit/s and 5 MB/s of uploads. A slow member refused a hedge at once, which abandoned the running forwarder, and it got the hedges of the next two attempts too. Now a refusal does not end the wait while another forwarder is pending, and a member that has refused is not asked again. The cost is that such a write waits for the pending forwarder, or for its timeout, once 3 members have been asked.
+- **Open.** In that workload, about 1.5% of the uploads take 3 to 10 s, also without forwarding, against at most 0.2 s without slow members. The cause is not traced. In the simulator, direct uploads of 1 MB beside 2 such members take up to 2 s instead of 0.2 s (`TestKnownBugTwoSlowUplinksDelayLargeUploads`), probably because they relay parts.
+- **Tests.** `TestRefusedHedgeDoesNotAbandonARunningForwarder`, `TestSlowForwardersAreBypassed`, `TestTwoRefusingForwardersFailNoWrite`, `TestSlowGroupGetsFewHedges`.

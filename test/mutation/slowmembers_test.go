@@ -13,7 +13,13 @@ func init() {
 			{forward, " && tryHedge(true)", ""},
 		}},
 		{"2 refusals fail a write", detectByTest("testing/sim", "TestTwoRefusingForwardersFailNoWrite"), []edit{
-			{forward, "len(overloaded) == quorum.MaxMissing", "len(overloaded) == 1"},
+			{forward, "len(overloaded) >= quorum.MaxMissing", "len(overloaded) >= 1"},
+		}},
+		{"a refused hedge abandons a running forwarder", detectByTest("testing/sim", "TestRefusedHedgeDoesNotAbandonARunningForwarder"), []edit{
+			{forward, "fanout.CountPending() > 0", "false"},
+		}},
+		{"a refuser is asked again", detectByTest("testing/sim", "TestTwoRefusingForwardersFailNoWrite"), []edit{
+			{forward, "slices.Contains(overloaded, member.Position())", "false"},
 		}},
 		{"a batch read abandons replies that are arriving", detectByTest("testing/sim", "TestBatchReadOnASlowDownlinkReadsEachRecordOnce"), []edit{
 			{"protocol/coordinator/readbatch.go", "Now().Add(batchTimeout)", "Now().Add(batchTimeout / 8)"},

@@ -88,7 +88,7 @@ func (s *Writer) probeForwarder(forwarder *identity.Member, uplinkTicket *flow.T
 
 // tryForwarders tries another member after a stalled or overloaded one or a view mismatch, because a direct write would cost up to 7 handshakes.
 func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepareHedge hedgePolicy) ([]wire.Receipt, error) {
-	var overloaded []*identity.Member
+	var overloaded []placement.Position // The members that have refused. None is asked again.
 	for range maxForwardCount {
 		view := s.Membership.GetLocalState().View
 		if !s.shouldForward(view, item) {
@@ -96,10 +96,9 @@ func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepa
 		}
 		group := view.Ring.FindGroup(item.Key)
 		members, _ := s.RankMembers(view.GetMembers(group))
-		for _, refuser := range overloaded {
-			if index := slices.Index(members, refuser); index >= 0 {
-				members = append(slices.Delete(members, index, index+1), refuser)
-			}
+		candidates := slices.DeleteFunc(slices.Clone(members), func(member *identity.Member) bool { return slices.Contains(overloaded, member.Position()) })
+		if len(candidates) == 0 {
+			return nil, nil
 		}
 		ticket, err := s.uplink.AdmitMessage(len(item.Data), getAdmissionDeadline(deadline))
 		if err != nil {
@@ -108,7 +107,8 @@ func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepa
 		s.Stage.YieldUplink(len(item.Data))
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
 		header.Origin, header.Verifier = s.SignOrigin(item.Key, members), s.Key.Public()
-		reply := s.callForwarders(members, header, item.Data, ticket, deadline, prepareHedge)
+		reply, earlierRefusers := s.callForwarders(candidates, header, item.Data, ticket, deadline, prepareHedge)
+		overloaded = append(overloaded, earlierRefusers...)
 		if reply.GetStatus() != wire.StatusNoReply {
 			ticket.Complete()
 		}
@@ -118,11 +118,11 @@ func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepa
 		}
 		tableSync := s.Membership.SyncTableOnMismatch(reply)
 		switch {
-		case reply.GetStatus() == wire.StatusNoCredit && len(overloaded) == quorum.MaxMissing:
+		case reply.GetStatus() == wire.StatusNoCredit && len(overloaded) >= quorum.MaxMissing:
 			return nil, fmt.Errorf("%w: %d members of its group have refused to forward it, because their links or the group's disks are overloaded",
-				api.ErrBusy, maxForwardCount)
+				api.ErrBusy, len(overloaded)+1)
 		case reply.GetStatus() == wire.StatusNoCredit:
-			overloaded = append(overloaded, reply.Peer)
+			overloaded = append(overloaded, reply.Peer.Position())
 		case tableSync != nil:
 			tableSync.Wait(maxRetryDelay)
 		case !s.Client.GetHealth(reply.Peer).IsStalled:
@@ -165,7 +165,10 @@ func (s *Writer) handleForwardedWrite(view *membership.View, group placement.Gro
 // callForwarders sends header and data to the first of members, and returns the first reply. It also goes to the second member
 // if the first neither replies nor reports that it has the record, because noticing a paused forwarder takes 200 ms or more.
 // A forwarder that has the record may have a slow uplink, so a write that stays unanswered goes to up to maxForwardCount members.
-func (s *Writer) callForwarders(members []*identity.Member, header wire.Write, data []byte, ticket *flow.Ticket, deadline sched.Instant, prepareHedge hedgePolicy) rpc.Reply {
+// A refusal does not end the wait while another forwarder is pending: its sender is added to earlierRefusers.
+func (s *Writer) callForwarders(
+	members []*identity.Member, header wire.Write, data []byte, ticket *flow.Ticket, deadline sched.Instant, prepareHedge hedgePolicy,
+) (_ rpc.Reply, earlierRefusers []placement.Position) {
 	request, startedAt := buildWholeWrite(header, data), s.Runtime.Now()
 	var runningCount atomic.Int32
 	var reportedAt atomic.Int64 // The first report, or zero.
@@ -197,7 +200,7 @@ func (s *Writer) callForwarders(members []*identity.Member, header wire.Write, d
 	}
 	if len(unasked) > 0 && hedgeDelay < timeout {
 		if reply, ok := fanout.ReceiveUnlessStalled(min(hedgeDelay, deadline.Sub(startedAt))); ok {
-			return reply
+			return reply, nil
 		}
 		if runningCount.Load() == 0 && tryHedge(false) || s.Client.GetHealth(members[0]).IsStalled {
 			sendHedge()
@@ -205,17 +208,21 @@ func (s *Writer) callForwarders(members []*identity.Member, header wire.Write, d
 	}
 	var overdue []*identity.Member
 	for timeoutAt := min(startedAt.Add(timeout), deadline); ; {
-		wakeAt, canHedge := timeoutAt, len(unasked) > 0 && fanout.CountPending() < maxForwardCount
+		wakeAt, canHedge := timeoutAt, len(unasked) > 0 && fanout.CountPending()+len(earlierRefusers) < maxForwardCount
 		if canHedge {
 			wakeAt = min(wakeAt, max(sentAt.Add(runningHedgeDelay), s.Runtime.Now().Add(hedgeRetryInterval)))
 		}
 		if reply, ok := fanout.ReceiveUnlessStalled(wakeAt.Sub(s.Runtime.Now())); ok {
+			if reply.GetStatus() == wire.StatusNoCredit && fanout.CountPending() > 0 {
+				earlierRefusers = append(earlierRefusers, reply.Peer.Position())
+				continue
+			}
 			if reply.GetStatus() == wire.StatusOK && reply.Elapsed < runningHedgeDelay { // The group is prompt, so the earlier forwarders are the cause.
 				for _, forwarder := range overdue {
 					s.Client.MarkLate(forwarder)
 				}
 			}
-			return reply
+			return reply, earlierRefusers
 		}
 		now, areAllStalled, areAllLate := s.Runtime.Now(), true, true
 		for _, forwarder := range fanout.ListPending() {
@@ -223,7 +230,7 @@ func (s *Writer) callForwarders(members []*identity.Member, header wire.Write, d
 			areAllStalled, areAllLate = areAllStalled && health.IsStalled, areAllLate && (health.IsLate || health.IsStalled)
 		}
 		if areAllStalled || now >= deadline || now >= timeoutAt && runningCount.Load() == 0 {
-			return rpc.Reply{Peer: members[0], Message: wire.StatusNoReply.NewReply()}
+			return rpc.Reply{Peer: fanout.ListPending()[0], Message: wire.StatusNoReply.NewReply()}, earlierRefusers
 		} else if now >= timeoutAt {
 			timeoutAt = min(now.Add(firstAttemptTimeout), deadline)
 		}
