@@ -28,6 +28,7 @@
   - Entrants could copy the grantors' counts of missed removals. That needs a new request, and comes too late if the grantors go within a heartbeat interval.
   - A lease on unleased grants could permit only grants, and no votes. But a leased grant would then no longer show that its sender is not evicted, on which the whole induction rests. Not built.
 - **Still open.** `TestKnownBugLostMemberOutlastsItsGrantors`, which also checks that a revocation ends the stall.
+- **In `TestAgedSeeds`.** After unrelated changes, seed 4 drew this case: one member was lost, and all 7 others had their disks replaced within 1.1 s. The seed was kept, and the bug not fixed. A run in which under a third of a lost member's grantors still have their disks now revokes it and goes on, and the test ends as an expected failure. Such runs have a ceiling of 0.65%, the earlier measurement.
 
 ### The survey of that waiver gave a wrong 404
 

@@ -25,7 +25,7 @@ const maxRepairDelay = 4 * time.Hour
 func (s *simulation) checkConvergence() {
 	startedAt, timeout := s.scheduler.Now(), max(s.networkFile.Scale(30*time.Minute), minConvergenceTimeout)
 	defer s.scheduler.After(timeout/3, s.restartOrphans).Stop()
-	defer s.scheduler.After(timeout*2/3, s.revokeOnAlarm).Stop()
+	defer s.scheduler.After(timeout*2/3, func() { s.revokeOnAlarm(); s.revokeMembersWithoutGrantors() }).Stop()
 	// Only the seventh copy may wait for a repair delay.
 	var repairDelay time.Duration
 	if s.networkFile.RepairDelayBytes > 0 {

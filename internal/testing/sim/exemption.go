@@ -13,6 +13,7 @@ const (
 	exemptOrphanRestart   exemption = "exemption: new bootstrap peer for an orphan"
 	exemptRevocation      exemption = "exemption: revocation after an alarm"
 	exemptEarlierHolders  exemption = "exemption: alarm that counts the departures of an earlier round"
+	exemptLostGrantors    exemption = "expected failure: a lost member has outlasted its grantors"
 	exemptOldLoss         exemption = "exemption: accepted loss of old departures"
 	exemptLostDuplicate   exemption = "exemption: discard of a copy whose duplicate a fault has just destroyed"
 	exemptIrreparableCopy exemption = "exemption: damaged last copy of a failed write"
@@ -27,7 +28,8 @@ var maxExemptionRates = map[exemption]float64{
 	exemptUnscaledDelay:   0.001,
 	exemptOrphanRestart:   0.0002,
 	exemptRevocation:      0.037,
-	exemptEarlierHolders:  0.002, // A part of exemptRevocation. TestKnownBugOneOutdatedListRevivesResolvedLeavers shows the bug.
+	exemptEarlierHolders:  0.002,  // A part of exemptRevocation. TestKnownBugOneOutdatedListRevivesResolvedLeavers shows the bug.
+	exemptLostGrantors:    0.0065, // The share of aged seeds that failed by it. TestKnownBugLostMemberOutlastsItsGrantors shows the bug.
 	exemptOldLoss:         0.045,
 	exemptLostDuplicate:   0.0002,
 	exemptIrreparableCopy: 0.0002,

@@ -77,7 +77,7 @@ func (s *simulation) loseMembers() {
 	for _, m := range lost {
 		s.logEvent("lose %v for good", m)
 		s.wipeDisk(m)
-		m.isRetired = true
+		m.isRetired, m.lostAt = true, s.scheduler.Now()
 	}
 	if s.drawChance(0.3) {
 		s.sleep(s.drawOutage())

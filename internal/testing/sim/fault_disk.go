@@ -52,6 +52,7 @@ func (s *simulation) replaceDisk(m *member, replacement *memfs.FS) {
 
 func (s *simulation) wipeDisk(m *member) {
 	s.logEvent("wipe %v", m)
+	m.wipedAt = s.scheduler.Now()
 	s.replaceDisk(m, memfs.New(s.random.Uint64()))
 }
 

@@ -50,6 +50,8 @@ type member struct {
 	isLeaving bool
 	// isRetired is set once the member has left or was lost for good. It is never started again.
 	isRetired bool
+	// lostAt is when a random fault destroyed the member for good, and wipedAt when its disk was last emptied. Both may be zero.
+	lostAt, wipedAt time.Duration
 
 	// missingSince has the last time at which each key disappeared from the disk, and destroyedAt the last time that a fault was the cause.
 	missingSince, destroyedAt map[record.Key]time.Duration

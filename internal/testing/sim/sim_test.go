@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"runtime"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 var (
@@ -128,6 +131,8 @@ func runSeeds(t *testing.T, count uint64, options Options) {
 	if t.Failed() {
 		t.Logf("replay a seed with: go test ./internal/testing/sim -v -run TestReplay -sim.rings %d -sim.founders %d -sim.departures %d -sim.seed SEED",
 			options.RingCount, options.FounderCount, options.OldDepartureCount)
+	} else if seeds := exemptSeeds[exemptLostGrantors]; len(seeds) > 0 {
+		knownbug.Expect(t, "lost-members-stay-active", fmt.Errorf("seeds %v converged only after a revocation, and passed every other check", seeds))
 	}
 }
 
