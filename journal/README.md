@@ -554,7 +554,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`network status` counted 5 live copies of records that had none](bugs/emptied-members-count-as-copies.md)
 - [An export never finished at 1.5 Mbit/s or less](bugs/export-times-out-at-one-megabit.md)
 - [A file got its name although its write had failed](bugs/failed-sync-blamed-other-files.md)
-- [Full members with large tables confirm no join (open)](bugs/full-members-with-large-tables.md)
+- [Full members with large tables confirmed no join](bugs/full-members-with-large-tables.md)
 - [A notary's clock that was briefly ahead froze the audits' member table](bugs/notary-clock-ahead.md)
 - [One read error dropped a node's checkpoints](bugs/read-error-drops-checkpoints.md)
 - [A recovery listed running revoked members as silent](bugs/recovery-lists-running-revoked-members.md)
@@ -562,6 +562,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [One restored backup failed every later audit](bugs/restored-backup-fails-audits.md)
 - [Three faults of `export` and `restore` in shared and resumed directories](bugs/shared-and-resumed-output-files.md)
 - [Two slow forwarders delayed uploads by 20 s, and failed them](bugs/slow-forwarders-delay-uploads.md)
-- [One slow holder delayed a batch read by 3.5 s](bugs/slow-holder-delays-batch-reads.md)
+- [Open: one slow holder delays a batch read by 3.5 s](bugs/slow-holder-delays-batch-reads.md)
 - [100 withheld records stopped every restore](bugs/withheld-records-stop-a-restore.md)
 - [Anyone could write through a tunnel to a default gateway](bugs/writes-through-a-tunnel.md)
+- [Open: after a recovery, the search for holders ends at 64 founders](bugs/recovery-search-radius.md)
+- [A table counted as current without the tombstones](bugs/tombstones-given-up.md)

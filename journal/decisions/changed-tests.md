@@ -211,3 +211,17 @@ A review by a model that wrote none of these changes. Up to aa26e3ce, no scenari
 | `TestProvisionalCopyStopsWithTheSilence` (5d3de0f1) | Stricter; **it depends on its seed** | Only the moment of the resumption changed, and the mutation fails it again. By its author's run, 4 of 40 seeds fail, and 3 did before; one was traced to the set-up. |
 | `TestBlockedRangeHasFiveProversAndSurplus` (ee629a71) | Same | It makes the call that the constructor used to make. |
 | The tests that the two splits and the renamings touched | Same | A comparison of each function's numbers, operators and assertions from aa26e3ce to 5d3de0f1 shows only the rows above, moved helpers, and a dropped constant argument. The 4 removed mutations and 2 further removed tests were of the waiver. |
+
+## The fixes of K103 to K158
+
+Models that did not write the changes judged them.
+
+| Change | Verdict |
+| --- | --- |
+| `TestAgedSeeds` ends as an expected failure if a lost member [outlasts its grantors](../bugs/lost-members-stay-active.md#without-its-grantors) | **Weaker**, and accepted as the marking of an open bug. Two of the suggested limits were added afterwards: no member has the eviction, and the disks were emptied within a departure timeout. |
+| P3 allows 503 for an evicted member that "may ever have been" in an emptied group. P5 names the pruners' faults that the checker already excused. | **Weaker texts.** P3 is stricter on 404s. |
+| A departed member's fork, and a head missing for 25 days, fail only `verify --strict` | **Weaker.** `--strict` and an audit without a notary are stricter. |
+| `judge*.go`, `check_*.go`, the other exemptions, the tests of distant holders, and those of the gateway, disks, receipts and authority | As strict or stricter |
+| `TestImportWithParentSendsOnlyChanges`, `TestFailedGetKeepsOutputFile`, and the mutation of a late batch holder | Were weaker, and are restored |
+| The two tests of a fetch without a lease expect a missing notary too | Accepted; they no longer show an exit status of 0 |
+| Three re-pointed mutations of the search and the tombstones, and the tests that went with the hedge of batch reads | Not judged |

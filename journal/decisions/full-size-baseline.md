@@ -65,3 +65,14 @@ A model that did not write the code traced these on one machine. The congestion 
 | K135 | A one-way cut counts as congestion. |
 
 The run does not show for whom each late node waited, and has not been repeated on later code.
+
+## What the fixes of K103 to K158 cost the main job
+
+`fenwick bench reclaim --baseline 20s` on 32 cores, in alternating runs. All 6 were valid. The candidate is 9527e45c, before the last changes to checkpoints, forwarded writes and batch reads.
+
+| | aa26e3ce | 9527e45c |
+| --- | --- | --- |
+| Time to reclaim, s | 6.8, 12.4, 8.7 | 7.7, 7.2, 9.0 |
+| CPU-seconds of the nodes | 122, 172, 138 | 137, 125, 142 |
+| Read p99, ms | 16.5, 12.5, 19.9 | 15.5, 12.5, 14.3 |
+| Upload p99, ms | 50, 258, 61 | 55, 45, 161 |

@@ -156,7 +156,9 @@ func (d *Directory) commitSiblings(parentName string, files []pendingFile, syncE
 
 // Create is the function of that name under Root.
 func (d *Directory) Create(name string, write func(io.Writer) error) error {
-	d.RemoveLeftovers(name)
+	for _, leftover := range d.listLeftovers(name) { // The new file may need its space, so this is never deferred.
+		d.removeUnlocked(leftover)
+	}
 	return Create(d.Root, name, write)
 }
 
@@ -214,7 +216,7 @@ func (d *Directory) isKept(name string) bool {
 	return isKept
 }
 
-// DeferRemovals is for a caller that learns its names one by one. It must precede every other call. No leftover is removed until the
+// DeferRemovals is for a caller that learns its names one by one. It must precede every other call. Only Create removes a leftover before the
 // caller has passed every name to KeepName, and calls removeDeferred.
 func (d *Directory) DeferRemovals() (removeDeferred func()) {
 	d.deferredNames = &sync.Map{}

@@ -71,3 +71,15 @@ func TestResumedFileIsVerifiedFromItsDevice(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestCreateGetsTheSpaceOfItsLeftoverAtOnce(t *testing.T) {
+	path := t.TempDir()
+	directory := leavePartialFile(t, path, "file")
+	directory.DeferRemovals()
+	if err := directory.Create("file", func(io.Writer) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	if entries, err := os.ReadDir(path); err != nil || len(entries) != 1 {
+		t.Errorf("the directory has %v with error %v, expected only the file", entries, err)
+	}
+}

@@ -16,9 +16,12 @@ func (s *simulation) revokeMembersWithoutGrantors() {
 			return false
 		}
 		grantors := s.selectMembers(func(m *member) bool { return m != lost && m.converged.run != nil })
-		intactCount := len(slices.DeleteFunc(slices.Clone(grantors), func(m *member) bool { return !m.isStaying() || m.wipedAt >= lost.lostAt }))
-		return 3*intactCount < min(len(grantors), quorum.PanelSize) && slices.ContainsFunc(s.selectMembers((*member).isServing), func(viewer *member) bool {
-			return slices.ContainsFunc(viewer.run.node.ListMembers(), func(known api.Member) bool {
+		intactCount := len(slices.DeleteFunc(slices.Clone(grantors), func(m *member) bool {
+			return !m.isStaying() || m.wipedAt >= lost.lostAt && m.wipedAt < lost.lostAt+s.networkFile.DepartureTimeout()
+		}))
+		// An eviction that any member has, but that does not spread, is another bug.
+		return 3*intactCount < min(len(grantors), quorum.PanelSize) && !slices.ContainsFunc(s.selectMembers((*member).isServing), func(viewer *member) bool {
+			return !slices.ContainsFunc(viewer.run.node.ListMembers(), func(known api.Member) bool {
 				return known.Position == lost.certificate.Position && known.State == identity.StateActive
 			})
 		})
