@@ -21,3 +21,4 @@
 ## Found in the fix
 
 A tester, a model that did not write the code, showed two more. A job that installed the same content every few minutes restarted the delay, so a removed rule never ended; only another digest does now. Rules above a `---` line, as after a concatenation, were taken for its YAML header; they are now applied and reported. The tests are `TestRemovedRuleEndsAlthoughTheFileIsInstalledRepeatedly` and `TestRuleInTheHeaderIsAppliedAndReported`.
+Another tester saw by reading that a download which is retried every second would then lift every rule, so each write still postpones that by 2 s.

@@ -153,14 +153,19 @@ func TestRuleInTheHeaderIsAppliedAndReported(t *testing.T) {
 }
 
 func TestRemovedRuleEndsAlthoughTheFileIsInstalledRepeatedly(t *testing.T) {
-	key := getKey(cidV0)
-	file, now := createFile(t, key.String()+"\n"), time.Now()
-	for elapsed := time.Duration(0); elapsed <= unverifiedCompletionDelay; elapsed += completionDelay / 2 {
+	// At the short interval, the file looks like a download that keeps failing.
+	for interval, expected := range map[time.Duration]bool{2 * completionDelay: false, completionDelay / 2: true} {
+		key := getKey(cidV0)
+		file, now := createFile(t, key.String()+"\n"), time.Now()
 		must(0, os.WriteFile(file.path, nil, 0o600))
-		file.version = fileVersion{} // The timestamps may be coarser than this loop.
-		must(file.Reload(now.Add(elapsed)))
-	}
-	if file.IsDenied(key, "") {
-		t.Error("the removed rule still applies")
+		for elapsed := time.Duration(0); elapsed <= unverifiedCompletionDelay+interval; elapsed += completionDelay / 2 {
+			if elapsed%interval == 0 {
+				file.version = fileVersion{} // This stands for another installation of the same content.
+			}
+			must(file.Reload(now.Add(elapsed)))
+		}
+		if file.IsDenied(key, "") != expected || !file.changedAt.Equal(now) {
+			t.Errorf("with an installation every %v, the content changed after %v; expected 0s, and that the removed rule applies = %t", interval, file.changedAt.Sub(now), expected)
+		}
 	}
 }

@@ -139,11 +139,19 @@ func (f *File) Reload(now time.Time) (isChanged bool, err error) {
 			return false, err
 		}
 	}
-	if rules := f.rules.Load(); rules.current != nil && f.loadErr == nil && isComplete(writers, now.Sub(f.changedAt)) {
+	if rules := f.rules.Load(); rules.current != nil && f.loadErr == nil && isComplete(writers, f.measureAge(now)) {
 		f.rules.Store(&ruleSet{complete: rules.current})
 		isChanged = true
 	}
 	return isChanged, f.loadErr
+}
+
+// measureAge returns for how long the content has been unchanged, or zero just after a write: a download that is retried truncates the file again and again.
+func (f *File) measureAge(now time.Time) time.Duration {
+	if now.Sub(f.loadedAt) < completionDelay {
+		return 0
+	}
+	return now.Sub(f.changedAt)
 }
 
 // loadVersion adds the rules of the file. It returns only an error that a repetition may not have.
