@@ -225,3 +225,4 @@ Models that did not write the changes judged them.
 | `TestImportWithParentSendsOnlyChanges`, `TestFailedGetKeepsOutputFile`, and the mutation of a late batch holder | Were weaker, and are restored |
 | The two tests of a fetch without a lease expect a missing notary too | Accepted; they no longer show an exit status of 0 |
 | Three re-pointed mutations of the search and the tombstones, and the tests that went with the hedge of batch reads | Not judged |
+| Three mutations (emptied founders, padding of small outputs, obsolete tombstones) survived, because a later rule guards the same case. Each now removes both guards. | Not judged. **Weaker:** no mutation shows the older guard alone. |

@@ -26,8 +26,12 @@ func init() {
 			{"storage/store/rewriter.go", "r.recordReclaimResult(stepCompaction, err)", ""},
 		}},
 		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "best.urgentWasteDivisor = divisor", ""}}},
-		{"small outputs keep their padding", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}}},
-		{"obsolete tombstones stay while space is short", byStore("TestShortSpaceDropsObsoleteTombstones"), []edit{{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}}},
+		{"small outputs keep their padding", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{
+			{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}, {space, "best.urgentWasteDivisor = divisor", ""},
+		}},
+		{"obsolete tombstones stay while space is short", byStore("TestShortSpaceDropsObsoleteTombstones"), []edit{
+			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}, {space, "best.urgentWasteDivisor = divisor", ""},
+		}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},
 	})
 	registerMutations("stop", []mutation{
