@@ -27,3 +27,7 @@ Runs of the namespace test at f9a6f465, side by side on 2 cores of a loaded mach
 
 A later check ran 12 copies at once beside 6 busy loops on 3 cores: all passed in 45 s. `TestOpenLoopQueuesRequestsBeyondPendingLimit`, which a review suspected for its sleep, passed 100 of 100 there.
 The sleeps in `TestTestersWithoutIPv4DoNotRejectAnIPv4Address` and in the test of the emulated disk precede a fault, so a slow machine makes those tests easier and cannot fail them.
+
+## No route between two public hosts
+
+`TestHolePunchingReplacesTheRelay` failed once at c49d1e10, in its set-up: a public node got "no route to host" from another on the same bridge. 154 other namespaces were deleted during that run. The ARP table had not overflowed. The suspected cause, not reproduced, is that the kernel enabled the bridge port late. `addPublicHost` now waits until the port forwards.

@@ -85,6 +85,10 @@ func (t *topology) addPublicHost(index int) namespace {
 	// The same hardware address after a replacement keeps the neighbours' ARP entries valid.
 	host.run("ip link set wan address 02:00:00:00:00:%02x up", index)
 	host.run("ip address add %s/24 dev wan", getPublicIP(index))
+	// The kernel enables a bridge port asynchronously, and the port drops ARP requests until then.
+	waitUntil(t, fmt.Sprintf("port%d forwards", index), func() bool {
+		return strings.Contains(t.internet.run("ip -details link show port%d", index), "state forwarding")
+	})
 	return host
 }
 
