@@ -24,10 +24,7 @@ They are left to the work on speed, and no fix is attempted here. Each test runs
 
 ## K133: most audits count as failed
 
-- **Cause.** The counter includes each wait for a prover that ends without a ready cell (`prune/waits.go`), and failed surveys. Of the audits that did fail, 71% had a prover that was busy at its processor's speed, and 40% one with another member table.
-- **State.** Open. A bound on small audits lowered the failures from 10 to 19% to 3 to 4%, but raised the proved bytes per pruned byte to 5.3, against a test's limit of 2.3.
-- **Test.** `TestKnownBugWaitsCountAsFailedAudits`: 28 failed audits in a minute without any challenge.
-- **Without a test:** the share of busy provers and differing tables. One such failure is correct behaviour. The bug is their rate, which follows from starved processors, and so needs real processes (`audits_fail_in_join_wave.py`).
+See [k133-failed-audits.md](k133-failed-audits.md).
 
 ## K134: an activation needs all its answers in one round
 

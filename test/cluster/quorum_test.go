@@ -133,7 +133,7 @@ func TestFailedAuditsDeleteNothing(t *testing.T) {
 	for _, node := range pruners {
 		initial, err := node.FetchStatus(t.Context())
 		requireNoError(t, err)
-		expectedFailureCount := initial.Counters.FailedAuditCount + 2
+		expectedAttemptCount := initial.Counters.FailedAuditCount + initial.Counters.AuditWaitCount + 2
 		waitUntil(t, func() error {
 			status, err := node.FetchStatus(t.Context())
 			if err != nil {
@@ -142,8 +142,8 @@ func TestFailedAuditsDeleteNothing(t *testing.T) {
 			if status.RecordCount != int64(len(keys)) {
 				t.Fatalf("%s holds %d records while 5 members can prove them, expected all %d", node.Name, status.RecordCount, len(keys))
 			}
-			if status.Counters.FailedAuditCount < expectedFailureCount {
-				return fmt.Errorf("%s has %d failed audits, expected at least %d", node.Name, status.Counters.FailedAuditCount, expectedFailureCount)
+			if failedCount, waitCount := status.Counters.FailedAuditCount, status.Counters.AuditWaitCount; failedCount == 0 || failedCount+waitCount < expectedAttemptCount {
+				return fmt.Errorf("%s has %d failed audits and %d waits, expected at least 1 failed audit and %d in all", node.Name, failedCount, waitCount, expectedAttemptCount)
 			}
 			return nil
 		})

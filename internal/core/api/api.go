@@ -208,6 +208,8 @@ type Counters struct {
 	ProvedBytes      int64 `json:"proved_bytes"`
 	AuditCount       int64 `json:"audit_count"`
 	FailedAuditCount int64 `json:"failed_audit_count"`
+	// AuditWaitCount counts the surveys and the waits for a member that left a cell blocked. They are not in AuditCount.
+	AuditWaitCount int64 `json:"audit_wait_count"`
 	// SentBytes and ReceivedBytes are the sizes of all peer messages.
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`

@@ -1,16 +1,14 @@
 package prune
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-func TestKnownBugWaitsCountAsFailedAudits(t *testing.T) {
+func TestWaitsAreNoFailedAudits(t *testing.T) {
 	const recordCount = 10
 	n := startTestNetwork(t, 1, 8, 1)
 	n.addCellSurplus(recordCount)
@@ -26,9 +24,7 @@ func TestKnownBugWaitsCountAsFailedAudits(t *testing.T) {
 	if n.countSurplus() != recordCount || n.countCalls("await_prover") == 0 {
 		t.Fatalf("%d records remain after %d waits, expected %d records that wait for their provers", n.countSurplus(), n.countCalls("await_prover"), recordCount)
 	}
-	var symptom error
-	if failedCount > challengeCount {
-		symptom = fmt.Errorf("%d audits count as failed in a minute with %d challenges", failedCount, challengeCount)
+	if waitCount := pruner.auditWaitCount.Load(); failedCount > challengeCount || waitCount == 0 {
+		t.Errorf("%d failed audits and %d waits in a minute with %d challenges, expected only waits", failedCount, waitCount, challengeCount)
 	}
-	knownbug.Expect(t, "K133", symptom)
 }

@@ -301,7 +301,7 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 		state.unavailableSince = cmp.Or(state.unavailableSince, now)
 		state.surveyAt = now.Add(min(minSurveyInterval+now.Sub(state.unavailableSince)/4, state.backoff.Max))
 		if now.Sub(state.unavailableSince) >= state.backoff.Max { // Shorter waits follow every change of view.
-			service.countBlockedAudit()
+			service.auditWaitCount.Add(1)
 		}
 		return
 	}

@@ -103,7 +103,7 @@ type Service struct {
 
 	spareCandidates spareCandidates
 
-	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount atomic.Int64
+	prunedBytes, pushedBytes, provedBytes, auditCount, failedAuditCount, auditWaitCount atomic.Int64
 
 	// commitCount is the number of calls of commitAudit in progress.
 	commitCount atomic.Int32
@@ -162,17 +162,11 @@ func (s *Service) Start() {
 	s.Runtime.Go(scheduler.run)
 }
 
-// countBlockedAudit counts an attempt that ended at its survey, so that the counter of failures keeps rising while surplus is blocked.
-func (s *Service) countBlockedAudit() {
-	s.auditCount.Add(1)
-	s.failedAuditCount.Add(1)
-}
-
 // AddStatus fills in the pruning fields of status.
 func (s *Service) AddStatus(status *api.Status) {
 	counters := &status.Counters
 	counters.PrunedBytes, counters.PushedBytes, counters.ProvedBytes = s.prunedBytes.Load(), s.pushedBytes.Load(), s.provedBytes.Load()
-	counters.AuditCount, counters.FailedAuditCount = s.auditCount.Load(), s.failedAuditCount.Load()
+	counters.AuditCount, counters.FailedAuditCount, counters.AuditWaitCount = s.auditCount.Load(), s.failedAuditCount.Load(), s.auditWaitCount.Load()
 	status.PrunedCount = s.Log.GetDeletionCount()
 	s.mutex.Lock()
 	status.BlockedCells = append([]api.BlockedCell{}, s.blockedCells...)

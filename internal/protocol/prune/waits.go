@@ -137,6 +137,6 @@ func (s *scheduler) applyAwaitReply(request *awaitRequest, message rpc.Reply) {
 			awaited.isReady = awaited.isReady || reply.Ready.Get(index)
 		}
 	case s.awaitRequests[request.position] == request:
-		s.service.countBlockedAudit()
+		s.service.auditWaitCount.Add(1)
 	}
 }
