@@ -46,22 +46,17 @@ type Recorder struct {
 	isSuspended bool
 
 	mutex sync.Mutex // protects the fields below
-	heads map[placement.Position]receivedHead
+	heads map[placement.Position]pendingHeads
 	// receipt names the last checkpoint that lacks heads.
 	receipt wire.HeadReceipt
 	// stopCause is the result of GetStopCause.
 	stopCause error
 }
 
-type receivedHead struct {
-	member *identity.Member
-	head   proof.LogHead
-}
-
 func newRecorder(config *Config, cache *Cache) *Recorder {
 	store := networklog.Store{FS: config.FS, Account: config.Account, Notary: config.Key.Public()}
 	return &Recorder{
-		config: config, cache: cache, writeLock: sched.NewMutex(config.Runtime), heads: map[placement.Position]receivedHead{},
+		config: config, cache: cache, writeLock: sched.NewMutex(config.Runtime), heads: map[placement.Position]pendingHeads{},
 		store: store, space: logSpace{store: store, maxBytes: config.CapacityBytes / capacityDivisor, maxAge: config.Retention},
 		receipt: wire.HeadReceipt{Notary: config.Key.Public()},
 	}
@@ -145,10 +140,10 @@ func (r *Recorder) HandleHeads(sender *identity.Member, request *wire.RecordHead
 		if members[index] == nil || signed.Member != sender.Certificate.PublicKey && !isRecent(signed, r.receipt.StartedAt) {
 			continue
 		}
-		reply.Accepted.Set(index)
 		position := members[index].Position()
-		if signed.Head.DeletionCount >= r.heads[position].head.DeletionCount { // Requests can overtake each other.
-			r.heads[position] = receivedHead{members[index], signed.Head}
+		r.heads[position] = pendingHeads{members[index], insertHead(r.heads[position].heads, signed.Head)}
+		if slices.Contains(r.heads[position].heads, signed.Head) {
+			reply.Accepted.Set(index)
 		}
 	}
 	return wire.Encode(wire.StatusOK, &reply)
@@ -259,7 +254,9 @@ func (r *Recorder) signUpdate(now sched.Instant, tolerance time.Duration) (netwo
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, position := range slices.SortedFunc(maps.Keys(r.heads), placement.Position.Compare) {
-		r.current.encoder.AddHead(r.heads[position].member.Certificate, r.heads[position].head)
+		for _, head := range r.heads[position].heads {
+			r.current.encoder.AddHead(r.heads[position].member.Certificate, head)
+		}
 	}
 	clear(r.heads)
 	update, isDue := r.current.signIfDue(now, tolerance, witnessed)
