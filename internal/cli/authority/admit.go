@@ -160,10 +160,11 @@ func (a *Authority) listExpectedMembers(returnDeadlines map[placement.Position]t
 	isExpected, isRevoked := make(map[placement.Position]bool, len(a.members)), a.findRevoked()
 	// A table lacks both the nodes that have not started yet and those that are retired.
 	for _, certificate := range a.ledger.listLatest() {
-		// An overdue certificate keeps its gaps, so that no further one becomes adjacent. But it separates no other domain's nodes.
 		fields, _ := certificate.Terms.Parse()
-		isExpected[certificate.Position] = time.Since(time.Unix(fields.IssuedAt, 0)) < placement.PendingPeriod ||
-			!slices.ContainsFunc(applicants, func(applicant Applicant) bool { return applicant.Domain != "" && applicant.Domain != fields.Domain })
+		age := time.Since(time.Unix(fields.IssuedAt, 0))
+		isExpected[certificate.Position] = !slices.ContainsFunc(applicants, func(applicant Applicant) bool {
+			return !placement.CountsAsPending(age, fields.Domain, applicant.Domain)
+		})
 	}
 	for _, position := range a.ledger.Started {
 		isExpected[position] = false

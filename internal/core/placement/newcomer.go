@@ -15,6 +15,12 @@ const (
 	balancedPrefixSize = 8
 )
 
+// CountsAsPending reports whether a certificate of domain, whose node has not started within age, counts when a newcomer of
+// newcomerDomain is placed. An overdue one keeps its gaps, so that no further one becomes adjacent. But it separates no other domain's nodes.
+func CountsAsPending(age time.Duration, domain, newcomerDomain string) bool {
+	return age < PendingPeriod || newcomerDomain == "" || newcomerDomain == domain
+}
+
 // WithOwner returns p with its last bytes from publicKey, so that two keys get distinct positions whatever their issuers know.
 func (p Position) WithOwner(publicKey [32]byte) Position {
 	copy(p[balancedPrefixSize:], publicKey[:])

@@ -10,8 +10,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
-// Up to maxPendingCount certificates of the last placement.PendingPeriod count for balance although their nodes have not started.
-const maxPendingCount = 1000
+// Up to maxPendingCount certificates of the last maxPendingAge count for balance although the table lacks their nodes.
+// The table also lacks retired members, but a small network signs the two snapshots that retire one 30 days apart.
+const (
+	maxPendingCount = 1000
+	maxPendingAge   = 30 * 24 * time.Hour
+)
 
 // issuance is what the registrar's next certificate depends on.
 type issuance struct {
@@ -61,7 +65,7 @@ func (s *Service) issueCertificate(applicant identity.PublicKey, capacityBytes i
 	if err != nil {
 		return certificate, err
 	}
-	layout := network.NewLayout(s.listExpectedMembers(next), next.share)
+	layout := network.NewLayout(s.listExpectedMembers(next, grant.Domain), next.share)
 	resident := layout.PlaceNewcomer(placement.Newcomer{
 		PublicKey: applicant, Domain: grant.Domain, RingCount: network.CountAffordableRings(capacityBytes),
 	})
@@ -92,11 +96,11 @@ func (s *Service) ListDomainWarnings(domain string) []string {
 	// This certificate stands for the invitee, at the standard capacity. It never leaves the process.
 	invitee := issuer.IssueCertificate(identity.PublicKey{}, placement.Position{}, placement.SpreadPrefixes(1, ringCount)[0],
 		identity.TermFields{Serial: next.serial, Domain: domain})
-	return issuer.ListDomainWarnings(append(s.listExpectedMembers(next), &invitee), domain)
+	return issuer.ListDomainWarnings(append(s.listExpectedMembers(next, domain), &invitee), domain)
 }
 
-// listExpectedMembers returns the members that count for balance: those that stay, are about to start or may soon return.
-func (s *Service) listExpectedMembers(next *issuance) (expected []*identity.Certificate) {
+// listExpectedMembers returns the members that count for the balance of a newcomer of domain: those that stay, are about to start or may soon return.
+func (s *Service) listExpectedMembers(next *issuance, domain string) (expected []*identity.Certificate) {
 	returnPeriod := s.config.Network.Scale(placement.ReturnPeriod)
 	expected = make([]*identity.Certificate, 0, len(next.members)+len(next.latest))
 	for _, member := range next.members {
@@ -108,7 +112,8 @@ func (s *Service) listExpectedMembers(next *issuance) (expected []*identity.Cert
 	for _, certificate := range next.latest {
 		fields, _ := certificate.Terms.Parse()
 		isKnown := s.config.Table.FindSender(certificate.PublicKey) != nil || s.config.Table.IsKeyRevoked(certificate.PublicKey)
-		if !isKnown && next.issuedAt.Sub(time.Unix(fields.IssuedAt, 0)) < placement.PendingPeriod {
+		age := next.issuedAt.Sub(time.Unix(fields.IssuedAt, 0))
+		if !isKnown && age < maxPendingAge && placement.CountsAsPending(age, fields.Domain, domain) {
 			expected = append(expected, &certificate)
 		}
 	}
