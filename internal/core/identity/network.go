@@ -59,6 +59,8 @@ type Network struct {
 	Revocations       []Member   `json:"revocations,omitempty"`
 	// Statements has the latest that the authority had signed when it wrote the file. Nodes learn of later ones from their peers.
 	Statements []Statement `json:"statements,omitempty"`
+	// IsAbridged marks a registrar's copy that omits stolen keys and void certificates for their size. It verifies no receipt.
+	IsAbridged bool `json:"abridged,omitempty"`
 }
 
 // ParseNetwork parses and validates a network file.

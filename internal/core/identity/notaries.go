@@ -26,3 +26,15 @@ func IsNotaryRevoked(network *Network, key PublicKey) bool {
 	return slices.ContainsFunc(network.Revocations, hasKey) ||
 		NewStatementSet(network.Statements).IsDelegationRevoked(RoleNotary, key)
 }
+
+// ListCountersigners returns the notaries whose countersignatures count under the network file. A revocation of a notary's
+// certificate excludes it, unless that declares only a lost disk and a KindLostNotary statement names the notary.
+func ListCountersigners(network *Network) []PublicKey {
+	statements := NewStatementSet(network.Statements)
+	return slices.DeleteFunc(ListNotaries(network, statements), func(key PublicKey) bool {
+		isLostNotary := statements.Find(KindLostNotary, key) != nil
+		return slices.ContainsFunc(network.Revocations, func(revocation Member) bool {
+			return revocation.Certificate.PublicKey == key && (!isLostNotary || revocation.GetRevocationKind() != RevocationLost)
+		})
+	})
+}

@@ -16,6 +16,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
+// ErrAbridgedNetwork reports a network file that cannot decide which signatures count.
+var ErrAbridgedNetwork = errors.New("the network file is from an invitation, and lacks stolen keys and void certificates; use the file that the authority publishes")
+
 // File is a verified receipt without its signatures.
 type File struct {
 	Records []VerifiedRecord
@@ -47,6 +50,9 @@ type Tree struct {
 // VerifyFile is the only verifier of whole receipts. It checks every certificate and signature of documents, and that each tree has
 // all its blocks. If a valid receipt has a record without a countersignature that counts, it returns both the file and ErrNotNotarized.
 func VerifyFile(network *identity.Network, documents iter.Seq2[*Document, error]) (*File, error) {
+	if network.IsAbridged {
+		return nil, ErrAbridgedNetwork
+	}
 	file, verifier, isFirst := &File{indexByKey: map[record.Key]int{}}, NewVerifier(network), true
 	var roots []string
 	for document, err := range documents {

@@ -57,7 +57,7 @@ func NewVerifier(network *identity.Network) *Verifier {
 			v.isStolen[revocation.Certificate.PublicKey] = true
 		}
 	}
-	v.notaries = slices.DeleteFunc(identity.ListNotaries(network, v.statements), func(key identity.PublicKey) bool { return identity.IsNotaryRevoked(network, key) })
+	v.notaries = identity.ListCountersigners(network)
 	return v
 }
 

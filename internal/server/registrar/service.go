@@ -6,7 +6,6 @@
 package registrar
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -114,7 +113,7 @@ func (s *Service) HandleRedeem(applicant identity.PublicKey, request *wire.Redee
 	certificate, err := s.redeem(applicant, request)
 	var networkFile []byte
 	if err == nil {
-		networkFile, err = formatNetworkFile(*s.config.Network)
+		networkFile, err = formatNetworkFile(*s.config.Network, s.config.Table.ListMembers(), s.config.GetStatements())
 	}
 	if err != nil {
 		return wire.Encode(wire.StatusOK, &wire.RedeemInvitationReply{Refusal: err.Error()})
@@ -151,25 +150,4 @@ func (s *Service) redeem(applicant identity.PublicKey, request *wire.RedeemInvit
 	}
 	s.config.Logger.Info("admitted a node", "invitation", state.InvitationIndex, "public_key", applicant, "position", certificate.Position)
 	return certificate, nil
-}
-
-// formatNetworkFile leaves out what grows with the network's age, which a node learns from its peers.
-func formatNetworkFile(network identity.Network) ([]byte, error) {
-	isFounder := map[placement.Position]bool{}
-	for _, founder := range network.Founders {
-		isFounder[founder.Position()] = true
-	}
-	revocations := network.Revocations
-	network.Revocations = nil
-	for index := range revocations {
-		if isFounder[revocations[index].Position()] {
-			network.Revocations = append(network.Revocations, revocations[index])
-		}
-	}
-	network.Statements = nil
-	content, err := json.Marshal(network)
-	if len(content) > transport.MaxBodySize {
-		return nil, fmt.Errorf("the network file has %d bytes, and a message at most %d", len(content), transport.MaxBodySize)
-	}
-	return content, err
 }
