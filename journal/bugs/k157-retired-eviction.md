@@ -18,4 +18,4 @@
 - **Rejected.** To keep the error whenever a head is missing would accuse every evicted member that pruned after the last audit.
 - **Limits.** A log of aa26e3ce still has no entry for a short leave. An eviction between two logs of every notary gets the error.
 - **Cost.** One more entry per short leave: 38 bytes, and 4 per ring if there are several.
-- **Tests.** `TestEveryLeaveHasALeavingEntry`, `TestDepartureThatNoNotaryHasRecordedIsNoEviction`.
+- **Tests.** `TestEveryLeaveHasALeavingEntry`, `TestDepartureThatNoNotaryHasRecordedIsNoEviction`, and `TestKnownBugShortLeaveUnderOldNotariesCountsAsAnEviction` for the first limit.

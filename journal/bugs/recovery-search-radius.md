@@ -10,4 +10,5 @@
 - **Rejected, by reading.** A greater limit: the same bug with more joins, and more of that cost. A holder that withholds its answer to the snapshot until it has pruned: a full group then keeps every cell at 503.
 - **Not tried.** Every node already waits for each member's first record of the generation. That record could state in its `Extension` that the store has keys behind 64 founders of the snapshot, and rule 3 would count such members at any distance.
   It needs no further message, but the mark has to outlast later records, evictions and a second loss of the table.
-- **Test.** `TestKnownBugRecoveryForgetsHoldersBehind64Founders`.
+- **After `network accept-loss`** the search ends at 64 members of the latest snapshot, with the same 404. The simulator repeats that too.
+- **Tests.** `TestKnownBugRecoveryForgetsHoldersBehind64Founders`, `TestKnownBugAcceptedLossForgetsHoldersBehind64Members`.

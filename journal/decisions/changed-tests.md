@@ -219,10 +219,10 @@ Models that did not write the changes judged them.
 | Change | Verdict |
 | --- | --- |
 | `TestAgedSeeds` ends as an expected failure if a lost member [outlasts its grantors](../bugs/lost-members-stay-active.md#without-its-grantors) | **Weaker**, and accepted as the marking of an open bug. Two of the suggested limits were added afterwards: no member has the eviction, and the disks were emptied within a departure timeout. |
-| P3 allows 503 for an evicted member that "may ever have been" in an emptied group. P5 names the pruners' faults that the checker already excused. | **Weaker texts.** P3 is stricter on 404s. |
+| P3 allows 503 for an evicted member that "may ever have been" in an emptied group. P5 names the pruners' faults that the checker already excused. | Were weaker, and are restored, as is P2's first attempt. P3 stays stricter on 404s, and P5 on clean stops. The two cases are known issues with tests. |
 | A departed member's fork, and a head missing for 25 days, fail only `verify --strict` | **Weaker.** `--strict` and an audit without a notary are stricter. |
 | `judge*.go`, `check_*.go`, the other exemptions, the tests of distant holders, and those of the gateway, disks, receipts and authority | As strict or stricter |
 | `TestImportWithParentSendsOnlyChanges`, `TestFailedGetKeepsOutputFile`, and the mutation of a late batch holder | Were weaker, and are restored |
 | The two tests of a fetch without a lease expect a missing notary too | Accepted; they no longer show an exit status of 0 |
-| Three re-pointed mutations of the search and the tombstones, and the tests that went with the hedge of batch reads | Not judged |
+| Three re-pointed mutations of the search and the tombstones, and the tests that went with the hedge of batch reads | Not judged. `TestTruncatedSearchCompletesNoCell` now detects the removal of `IsTruncated` alone. |
 | Three mutations (emptied founders, padding of small outputs, obsolete tombstones) survived, because a later rule guards the same case. Each now removes both guards. | Not judged. **Weaker:** no mutation shows the older guard alone. |

@@ -96,7 +96,7 @@ func (j *judge) checkVerifiedShare(audits []*Audit) {
 		return
 	}
 	isUnverified := makeSet(result.Unverified)
-	var reachableCount, otherCount, unverifiedCount int
+	var reachableCount, otherCount, unverifiedCount, interruptedCount int
 	var example *Audit
 	for _, audit := range audits {
 		count := 0
@@ -106,7 +106,9 @@ func (j *judge) checkVerifiedShare(audits []*Audit) {
 			}
 		}
 		if count == 0 || !j.hadReachableNotary(audit, result) {
-			otherCount += count
+			if otherCount += count; result.VerifiedCount == 0 || isUnverified[audit.Nonce] {
+				interruptedCount += count
+			}
 			continue
 		}
 		reachableCount += count
@@ -115,7 +117,8 @@ func (j *judge) checkVerifiedShare(audits []*Audit) {
 		}
 	}
 	verifiedCount := reachableCount - unverifiedCount
-	j.report.addNote("groups: %d of %d deletions with a reachable notary are verified; %d had none", verifiedCount, reachableCount, otherCount)
+	j.report.addNote("groups: %d of %d deletions with a reachable notary are verified; of %d beside a fault of the pruner or the notaries, %d are unverified (a known issue)",
+		verifiedCount, reachableCount, otherCount, interruptedCount)
 	if reachableCount > 0 && j.report.countCheck(promiseLoggedDeletion, float64(verifiedCount) < minVerifiedShare*float64(reachableCount)) {
 		j.report.addViolation(promiseLoggedDeletion, "%d of %d deletions with a reachable notary are unverified, such as those of %s at %s (%s)",
 			unverifiedCount, reachableCount, j.getName(example.Pruner), example.getInterval(), example.Location)
