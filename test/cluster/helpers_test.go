@@ -24,6 +24,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 	_ "github.com/fenwick-commons/fenwick/internal/server/daemon" // A change to the node's code must invalidate cached test results.
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 const (
@@ -80,6 +81,9 @@ func waitUntil(t *testing.T, check func() error) {
 }
 
 func executeCommand(t *testing.T, arguments ...string) (stdout, stderr string, err error) {
+	if index := slices.Index(arguments, "--data-dir"); index > 0 && (arguments[0] == "init" || arguments[0] == "join") {
+		t.Cleanup(func() { datadir.RemoveBootMarkers(arguments[index+1]) })
+	}
 	var output, errorOutput bytes.Buffer
 	command := exec.CommandContext(createContext(t), binaryPath, arguments...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }

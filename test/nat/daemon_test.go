@@ -122,6 +122,7 @@ func foundNetwork(t *topology, nodes []*wholeNode, joiners ...*wholeNode) {
 	founderCount := len(nodes)
 	nodes = slices.Concat(nodes, joiners)
 	directory := t.TempDir()
+	t.Cleanup(func() { datadir.RemoveBootMarkers(directory) })
 	binaryPath, authorityFlag := filepath.Join(directory, "fenwick"), "--authority-dir="+filepath.Join(directory, "authority")
 	runProgram := func(name string, arguments ...string) string {
 		var errorOutput bytes.Buffer

@@ -33,6 +33,7 @@ func startLocalNode(t *testing.T, trustsLocalUsers bool) *localNode {
 	local.handler.Store(&local.gateway)
 	local.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*local.handler.Load()).ServeHTTP(w, r) }))
 	t.Cleanup(local.Close)
+	t.Cleanup(func() { datadir.RemoveBootMarkers(local.dataDirectory) })
 	config.Capacity, config.Gateway.Listen, config.Gateway.TrustLocalUsers = 1<<30, local.Listener.Addr().String(), trustsLocalUsers
 	err := datadir.Create(local.dataDirectory, identity.GenerateKey(), config, "")
 	if err = errors.Join(err, os.WriteFile(filepath.Join(local.dataDirectory, datadir.AdminTokenFile), []byte("secret\n"), 0o600)); err != nil {

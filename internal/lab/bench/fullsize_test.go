@@ -62,7 +62,7 @@ func TestRequestsRunOnDeploymentThatWasPreloadedInParts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { requireError(t, cluster.Down(), "") }()
+	defer func() { requireError(t, cluster.Discard(), "") }()
 	nodes, err := cluster.ListNodes()
 	requireError(t, err, "")
 	setup := FullSize{RecordCount: 101, PreloadSeed: 2, SeeksPerSecond: 150, DiskMegabytes: 150, LinkMegabits: 100, BaselineDuration: 100 * time.Millisecond}

@@ -104,6 +104,7 @@ func (s *session) removeDirectory(directory string) error {
 	if s.options.KeepDirectory {
 		return nil
 	}
+	datadir.RemoveBootMarkers(directory)
 	return os.RemoveAll(directory)
 }
 

@@ -106,7 +106,7 @@ func TestLoadChecksDeploymentThroughGateways(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { requireError(t, cluster.Down(), "") }()
+	defer func() { requireError(t, cluster.Discard(), "") }()
 	nodes, err := cluster.ListNodes()
 	if err != nil {
 		t.Fatal(err)

@@ -82,7 +82,7 @@ func TestFormatRoundTrips(t *testing.T) {
 func createDirectory(t *testing.T, key identity.PrivateKey) *Directory {
 	path, config := t.TempDir(), NewConfig()
 	config.Capacity = MinCapacity
-	if err := Create(path, key, config, ""); err != nil {
+	if err := Create(path, removeBootMarkerAtEnd(t, key), config, ""); err != nil {
 		t.Fatal(err)
 	}
 	directory, err := Open(path)

@@ -29,7 +29,7 @@ func TestCreateReplacesOnlyAnInterruptedCreation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := t.TempDir()
-			if err := Create(path, identity.GenerateKey(), config, ""); err != nil {
+			if err := Create(path, removeBootMarkerAtEnd(t, identity.GenerateKey()), config, ""); err != nil {
 				t.Fatal(err)
 			}
 			for _, entry := range testCase.removed {
@@ -43,7 +43,7 @@ func TestCreateReplacesOnlyAnInterruptedCreation(t *testing.T) {
 				}
 			}
 			before, _ := os.ReadDir(path)
-			err := Create(path, identity.GenerateKey(), config, "")
+			err := Create(path, removeBootMarkerAtEnd(t, identity.GenerateKey()), config, "")
 			if after, _ := os.ReadDir(path); (err == nil) != testCase.isReplaced || err != nil && len(after) != len(before) {
 				t.Errorf("Create returned %v and left %v of %v, expected a replacement = %t", err, after, before, testCase.isReplaced)
 			}

@@ -40,6 +40,7 @@ type process struct {
 	Name          string
 	PID           int
 	Position      Hash
+	PublicKey     Hash    `json:"public_key"`
 	RingPositions []*Hash `json:"ring_positions"`
 	Gateway       string
 	DataDirectory string `json:"data_dir"`

@@ -180,6 +180,7 @@ func (h *harness) stopCluster(ctx context.Context) error {
 	nodes, listErr := h.devnet.listProcesses(ctx)
 	for _, node := range nodes {
 		err = errors.Join(err, h.archiveLog(node))
+		_ = os.Remove("/dev/shm/fenwick-" + node.PublicKey.Hex()) // Only a clean stop leaves this file, for a start that will not come.
 	}
 	return errors.Join(err, listErr)
 }
