@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +23,20 @@ const (
 	redialDelay = 200 * time.Millisecond
 	// maxPeerDialCount bounds the concurrent dials to one peer, each with different addresses.
 	maxPeerDialCount = 4
+	// maxDialCount bounds the addresses that are being dialed. Further dials wait in order of arrival, a read's included, and a dial to a
+	// paused or disconnected peer takes seconds. So the limit covers every neighbor at two addresses.
+	maxDialCount = 2 * maxNeighborCount
+	// dialLimitVariable is libp2p's only setting for that limit. Each new swarm reads it.
+	dialLimitVariable = "LIBP2P_SWARM_FD_LIMIT"
 )
+
+// setDialLimit applies maxDialCount to later swarms, unless the environment has a limit.
+func setDialLimit() error {
+	if os.Getenv(dialLimitVariable) != "" {
+		return nil
+	}
+	return os.Setenv(dialLimitVariable, strconv.Itoa(maxDialCount))
+}
 
 // updateAddressesLocked reports whether addresses replace different ones. The peer may then have lost its connection silently.
 func (r *remote) updateAddressesLocked(addresses []string) bool {

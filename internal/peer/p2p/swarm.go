@@ -99,6 +99,9 @@ func (t *Transport) newSwarm(bus event.Bus) (*swarm.Swarm, libp2ptransport.Upgra
 			return nil, nil, err
 		}
 	}
+	if err := setDialLimit(); err != nil {
+		return nil, nil, err
+	}
 	peers, err := pstoremem.NewPeerstore()
 	if err != nil {
 		return nil, nil, err
