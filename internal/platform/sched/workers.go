@@ -2,8 +2,12 @@ package sched
 
 import "sync"
 
-// maxIdleWorkerCount bounds the goroutines that wait for a task. The collector shrinks their stacks.
-const maxIdleWorkerCount = 16
+const (
+	// maxIdleWorkerCount bounds the goroutines that wait for a task. The collector shrinks their stacks.
+	maxIdleWorkerCount = 16
+	// reservedFrameBytes makes the runtime grow a stack to 16 KiB, which a typical request needs.
+	reservedFrameBytes = 10 << 10
+)
 
 // workerPool runs tasks on goroutines that have run others before. A new goroutine starts with a stack of 2 KiB, and copies it
 // 3 or 4 times during a typical request. See journal/decisions/churn-cost.md. The zero value is ready.
@@ -29,9 +33,24 @@ func (p *workerPool) startTask(task func()) {
 
 func (p *workerPool) runWorker(task func()) {
 	inbox := make(chan func(), 1)
-	for task(); p.tryAddIdle(inbox); {
-		(<-inbox)()
+	for ; ; task = <-inbox {
+		growStack(-1)
+		if task(); !p.tryAddIdle(inbox) {
+			return
+		}
 	}
+}
+
+// growStack grows a new or shrunk stack in one step, while it has few frames to adjust. A negative index leaves the frame untouched.
+// See journal/decisions/process-costs.md.
+//
+//go:noinline
+func growStack(index int) byte {
+	if index < 0 {
+		return 0
+	}
+	var frame [reservedFrameBytes]byte
+	return frame[index]
 }
 
 func (p *workerPool) tryAddIdle(inbox chan func()) bool {
