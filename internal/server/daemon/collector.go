@@ -21,9 +21,11 @@ const (
 	maxKeptHeapBytes = 64 << 20
 	// burstDivisor bounds the growth of the headroom by a part of the bytes allocated since the last sample. Objects that outlive a burst,
 	// such as hundreds of new connections, keep every span of the heap that it has used.
-	burstDivisor     = 4
-	minHeadroomBytes = 2 << 20
-	maxHeadroomBytes = 64 << 20
+	burstDivisor = 4
+	// In a burst, the headroom of a small heap grows at once to scannedMultiplier times the bytes that each collection scans.
+	scannedMultiplier = 4
+	minHeadroomBytes  = 2 << 20
+	maxHeadroomBytes  = 64 << 20
 	// A collection costs in proportion to the bytes with pointers, such as those of connections. The headroom covers up to maxScannedBytes of them.
 	maxScannedBytes = 8 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
@@ -31,8 +33,9 @@ const (
 	// runtimeMinHeapBytes is the Go runtime's smallest heap goal at GOGC=100. It scales with GOGC.
 	runtimeMinHeapBytes = 4 << 20
 	// idleCheckInterval is how long a node allocates little before it returns spare memory to the system.
+	// That takes two collections and a page fault for each page that is used again, so it must not follow every gap between requests.
 	// After a check that finds none, the next one follows a collection or maxIdleCheckInterval.
-	idleCheckInterval    = 5 * time.Second
+	idleCheckInterval    = 15 * time.Second
 	maxIdleCheckInterval = 30 * time.Second
 	// An idle node's collection usually follows the scrub of a large record, whose buffer it returns after minIdleCheckInterval.
 	minIdleCheckInterval = time.Second
@@ -70,7 +73,9 @@ func getMinHeadroom(current heapSample) float64 {
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
 func computeHeadroom(previous, current heapSample, previousHeadroom float64) (headroom float64, percent int) {
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), minRateInterval).Seconds()
-	headroom = min(bytesPerSecond*collectionInterval.Seconds(), previousHeadroom+(current.allocated-previous.allocated)/burstDivisor)
+	burstHeadroom := min(scannedMultiplier*current.scanned, maxKeptHeapBytes-current.live)
+	grownHeadroom := previousHeadroom + (current.allocated-previous.allocated)/burstDivisor
+	headroom = min(bytesPerSecond*collectionInterval.Seconds(), max(burstHeadroom, grownHeadroom))
 	if bytesPerSecond > maxIdleBytesPerSecond {
 		keptHeadroom := previousHeadroom * (1 - current.time.Sub(previous.time).Seconds()/shrinkDuration.Seconds())
 		headroom = max(headroom, min(keptHeadroom, maxKeptHeapBytes-current.live))

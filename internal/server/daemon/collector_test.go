@@ -34,6 +34,15 @@ func TestHeadroomGrowsWithTheBytesOfABurst(t *testing.T) {
 	}
 }
 
+func TestBurstHeadroomFollowsTheScannedBytes(t *testing.T) {
+	for live, expected := range map[float64]float64{8 << 20: 24 << 20, 48 << 20: 16 << 20, 80 << 20: 10 << 20} {
+		burst := heapSample{time: time.Time{}.Add(time.Millisecond), allocated: 8 << 20, live: live, scanned: 6 << 20}
+		if headroom, _ := computeHeadroom(heapSample{}, burst, minHeadroomBytes); headroom != expected {
+			t.Errorf("headroom is %.0f bytes after a burst with %.0f live bytes, expected %.0f", headroom, live, expected)
+		}
+	}
+}
+
 func TestHeadroomOutlastsAPauseBetweenBursts(t *testing.T) {
 	const elapsed = shrinkDuration / 8
 	for bytesPerSecond, expected := range map[float64]float64{2 * maxIdleBytesPerSecond: 28 << 20, 1000: minHeadroomBytes} {
