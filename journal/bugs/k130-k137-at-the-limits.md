@@ -18,9 +18,7 @@ They are left to the work on speed, and no fix is attempted here. Each test runs
 
 ## K132: reads get 429 on an idle link
 
-- **Cause.** The link's samples include waits for the processor (`flow/window.go`), and each read is charged 64 KiB. The congestion then shrinks the window, which lowers the measured rate further.
-- **State.** Open. Without the shrinking, an experiment still refused 18 of 700 reads.
-- **Test.** `TestKnownBugSchedulingDelayRefusesReads`: with a node's packets delivered every 2 s on unlimited links, 120 of 700 reads are refused. The same reads without the delay are the control.
+[Fixed](k132-scheduling-delay-refuses-reads.md).
 
 ## K133: most audits count as failed
 

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("sharedlink", []mutation{
 		{"admission ignores the congestion", detectByTest("peer/flow", "TestCongestionReducesTheAdmittedBytes"), []edit{
-			{"peer/flow/link.go", "max(l.network.GetCongestion(), ToleratedCongestion)", "ToleratedCongestion"},
+			{"peer/flow/link.go", "max(l.getCongestion(now), ToleratedCongestion)", "ToleratedCongestion"},
 		}},
 		{"an overload looks like an outage", detectByTest("testing/sim", "TestOverloadOfASharedLinkGivesNo503"), []edit{
 			{"protocol/coordinator/attempt.go", "queueingFactor = 8", "queueingFactor = 0"},

@@ -51,8 +51,8 @@ type Link struct {
 	runtime      sched.Runtime
 	initialBytes int
 	network      Network
-	// isEndToEnd is set by NewEndToEndLink.
-	isEndToEnd bool
+	// These are set by NewEndToEndLink and by NewDownlink.
+	isEndToEnd, isDownlink bool
 
 	mutex  sync.Mutex // protects the fields below, and those of each Ticket and path
 	window window
@@ -72,6 +72,10 @@ type Link struct {
 	// activeCount counts the tickets with bytes in flight. isBacklogged lasts until there is none.
 	activeCount  int
 	isBacklogged bool
+	// scheduling is sampled while requests wait. Only a downlink uses these three.
+	scheduling schedulingMeter
+	minLatency minLatencyFilter
+	replyBytes int
 
 	paths map[placement.Position]*path
 	// heldBytes is what the open writes hold of the gateway's upload budget.
@@ -143,7 +147,7 @@ func (l *Link) hasRoom(now sched.Instant, ticket *Ticket) bool {
 	if l.window.inFlightBytes == 0 || l.isEndToEnd && !l.hasStandingQueue(now) {
 		return true
 	}
-	initialBytes := time.Duration(l.initialBytes) * ToleratedCongestion / max(l.network.GetCongestion(), ToleratedCongestion)
+	initialBytes := time.Duration(l.initialBytes) * ToleratedCongestion / max(l.getCongestion(now), ToleratedCongestion)
 	if ticket.isScattered() {
 		return l.window.hasRoom(now, int(initialBytes)/quorum.GroupSize, scatterDelayMargin)
 	}
@@ -219,16 +223,19 @@ func (l *Link) admitWaiters(now sched.Instant) {
 }
 
 func (l *Link) runReviews() {
-	for isReviewing := true; isReviewing; isReviewing = l.reviewWaiters() {
+	for isReviewing := true; isReviewing; {
+		sleptAt := l.runtime.Now()
 		sched.Sleep(l.runtime, reviewInterval)
+		isReviewing = l.reviewWaiters(sleptAt)
 	}
 }
 
-// reviewWaiters repeats the decision on each waiter with the latest rates, and reports whether any remains.
-func (l *Link) reviewWaiters() bool {
+// reviewWaiters repeats the decision on each waiter with the latest rates, and reports whether any remains. It was due reviewInterval after sleptAt.
+func (l *Link) reviewWaiters(sleptAt sched.Instant) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.runtime.Now()
+	l.scheduling.addSleep(sleptAt, now, reviewInterval)
 	l.dropOvertaken(now)
 	for _, waiter := range l.waiters {
 		waiter.countWaiting(-1)
@@ -255,7 +262,7 @@ func (l *Link) observeArrival(now sched.Instant, ticket *Ticket) {
 	if l.isEndToEnd {
 		l.addEndToEndSample(now, ticket.sent)
 	} else {
-		l.window.addSample(now, ticket.sent, ticket.handlerTime)
+		l.addSample(now, ticket.sent, latency, ticket.handlerTime)
 	}
 	l.tailLatency = max(l.tailLatency*7/8, min(latency, 2*l.tailLatency+time.Millisecond), min(latency, l.window.latency))
 }

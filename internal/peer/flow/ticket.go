@@ -109,7 +109,7 @@ func (t *Ticket) AddPart(byteCount int, latency time.Duration) {
 		}
 		t.removeLinkBytes(now, byteCount)
 		t.link.window.deliver(now, byteCount)
-		t.link.window.addSample(now, t.sent, serviceTime)
+		t.link.addSample(now, t.sent, latency, serviceTime)
 		t.link.tailLatency = max(t.link.tailLatency*7/8, latency)
 	})
 }

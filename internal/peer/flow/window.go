@@ -71,9 +71,13 @@ func (w *window) addWaiting(now sched.Instant, byteCount int) {
 	w.waitingBytes, w.waitedUntil = w.waitingBytes+byteCount, now
 }
 
+func (w *window) isIdle(now sched.Instant) bool {
+	return w.inFlightBytes == 0 && now.Sub(w.idleSince) > idleTimeout
+}
+
 // expireSamples must precede the use of a window that may have been idle.
 func (w *window) expireSamples(now sched.Instant) {
-	if w.inFlightBytes == 0 && now.Sub(w.idleSince) > idleTimeout {
+	if w.isIdle(now) {
 		w.sampleBytes, w.latency, w.serviceTime, w.baseLatency, w.waitedUntil = 0, 0, 0, 0, 0
 	}
 }

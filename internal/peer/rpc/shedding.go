@@ -42,9 +42,10 @@ func (c *Client) EnableShedding(leaseDuration time.Duration) {
 func (c *Client) IsSaturated() bool { return c.backlogLimit > 0 && c.GetCongestion() > c.backlogLimit }
 
 // isSheddable reports whether a call of method starts work for a client. The parts of an admitted transfer do not.
+// The caller of wire.MethodRead decides for each call: see Fanout.SendOrShed.
 func isSheddable(method wire.Method) bool {
 	switch method {
-	case wire.MethodRead, wire.MethodReadFirstPart, wire.MethodReadBatch, wire.MethodCollectMisses, wire.MethodSignMiss,
+	case wire.MethodReadFirstPart, wire.MethodReadBatch, wire.MethodCollectMisses, wire.MethodSignMiss,
 		wire.MethodWrite, wire.MethodWriteBatch, wire.MethodHintRepair:
 		return true
 	}
@@ -80,9 +81,24 @@ func (u unansweredCalls) getAge(now sched.Instant) time.Duration {
 	return now.Sub(u[maxSilentPeerCount].sentAt)
 }
 
-// tryShed reports whether a call of method to peer must not be sent. It pings peer instead, at a bounded rate.
+// SendOrShed is Send for a request that is shed during a backlog, whatever its method.
+func (f *Fanout) SendOrShed(peer *identity.Member, request transport.Message) {
+	if c := f.client; peer.Certificate.PublicKey == c.self || !c.tryShedCall(peer, c.runtime.Now()) {
+		f.Send(peer, request)
+		return
+	}
+	f.pending = append(f.pending, peer)
+	f.deliver(Reply{Peer: peer, Message: wire.StatusNoReply.NewReply(), Err: errShed})
+}
+
+// tryShed reports whether a call of method to peer must not be sent.
 func (c *Client) tryShed(peer *identity.Member, method wire.Method, now sched.Instant) (isShed bool) {
-	if c.backlogLimit == 0 || !isSheddable(method) {
+	return isSheddable(method) && c.tryShedCall(peer, now)
+}
+
+// tryShedCall reports whether a sheddable call to peer must not be sent. It pings peer instead, at a bounded rate.
+func (c *Client) tryShedCall(peer *identity.Member, now sched.Instant) (isShed bool) {
+	if c.backlogLimit == 0 {
 		return false
 	}
 	c.mutex.Lock()

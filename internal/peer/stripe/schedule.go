@@ -92,6 +92,8 @@ type schedule struct {
 	// partInterval, unless zero, is the mean time between two requests. nextSendAt is the earliest time of the next.
 	partInterval time.Duration
 	nextSendAt   sched.Instant
+	// schedulingDelay is how late the transfer's task has woken up. The requests that were due meanwhile leave at once.
+	schedulingDelay time.Duration
 
 	// remainingRetryCount is for parts that are long overdue.
 	remainingCount, remainingHedgeCount, remainingRetryCount int
@@ -261,7 +263,7 @@ func (s *schedule) addRequest(added request) request {
 		peer.progressAt = added.sentAt
 	}
 	peer.requests, peer.nextPartIndex = append(peer.requests, added), added.partIndex+1
-	s.nextSendAt = max(s.nextSendAt, added.sentAt.Add(-(maxBurstPartCount-1)*s.partInterval)).Add(s.partInterval)
+	s.nextSendAt = max(s.nextSendAt, added.sentAt.Add(-(maxBurstPartCount-1)*s.partInterval-s.schedulingDelay)).Add(s.partInterval)
 	part.asked |= 1 << added.peerIndex
 	part.pending |= 1 << added.peerIndex
 	return added

@@ -113,14 +113,15 @@ func (t *Transfer) Run() bool {
 			t.sendRequest(next, func(reply rpc.Reply) { results.Push(result{next, reply}) })
 		}
 		next, ok := results.Pop(0)
-		switch {
-		case ok:
-		case now < plan.nextSendAt:
-			next, ok = results.Pop(plan.nextSendAt.Sub(now) + t.PartInterval)
-		case plan.canProgress():
-			next, ok = results.Pop(pollInterval)
-		default:
-			return false
+		if plan.schedulingDelay = 0; !ok {
+			timeout := pollInterval
+			if now < plan.nextSendAt {
+				timeout = plan.nextSendAt.Sub(now) + t.PartInterval
+			} else if !plan.canProgress() {
+				return false
+			}
+			next, ok = results.Pop(timeout)
+			plan.schedulingDelay = max(t.Runtime.Now().Sub(now)-timeout, 0)
 		}
 		for ; ok; next, ok = results.Pop(0) {
 			outcome := t.HandleReply(next.partIndex, next.reply)

@@ -75,8 +75,8 @@ func New(config Config) *Coordinator {
 	runtime, peers := config.Runtime, &peerClient{config}
 	reader := &Reader{
 		peerClient: peers, cache: newRecordCache(config.Options.CacheBytes),
-		downlink:      flow.NewLink(runtime, config.Client, initialDownlinkBytes),
-		firstRequests: flow.NewLink(runtime, config.Client, initialFirstRequestCount*replica.SmallRecordSize),
+		downlink:      flow.NewDownlink(runtime, config.Client, initialDownlinkBytes),
+		firstRequests: flow.NewDownlink(runtime, config.Client, initialFirstRequestCount*replica.SmallRecordSize),
 	}
 	reader.downloader = bulk.NewDownloader(bulk.Config{
 		Runtime: runtime, Client: config.Client, GetForegroundBytes: func() int { return reader.downlink.GetState().InFlightBytes },

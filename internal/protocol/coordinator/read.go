@@ -39,6 +39,9 @@ const (
 	fallbackDelay = 40 * time.Millisecond
 	// stragglerTimeout bounds the wait for a member that responds to pings but not to the read.
 	stragglerTimeout = 2 * time.Second
+	// The first unshedRequestCount requests of a read reach a holder that is up, and are shed only if the lease is at risk.
+	// The further ones are what sustains an overload.
+	unshedRequestCount = quorum.MaxMissing + 1
 )
 
 var errRepliesQueued = fmt.Errorf("the holders respond, but the replies to this node's reads are queued for over %v", RequestTimeout)
@@ -97,10 +100,10 @@ func (s *Reader) readRecord(key record.Key, admit api.AdmitFunc, startedAt sched
 	if data, found := s.cache.get(key); found {
 		return data, admit(len(data)) // The response can outlive the cache entry.
 	}
-	for retries := s.newRetrySchedule(startedAt.Add(RequestTimeout)); ; {
+	for retries, requestCount := s.newRetrySchedule(startedAt.Add(RequestTimeout)), 0; ; {
 		localState := s.Membership.GetLocalState()
 		read := readAttempt{
-			service: s, view: localState.View, key: key, admit: admit, startedAt: startedAt, isBackground: isBackground,
+			service: s, view: localState.View, key: key, admit: admit, startedAt: startedAt, isBackground: isBackground, requestCount: requestCount,
 			attempt: attempt{deadline: retries.getAttemptDeadline()},
 		}
 		if localState.MayVote(s.Runtime.Now(), record.Span(key)) && read.readLocally() || read.askGroup() || read.askFallbackMembers() || read.askDistantHolders() {
@@ -113,7 +116,7 @@ func (s *Reader) readRecord(key record.Key, admit api.AdmitFunc, startedAt sched
 		if read.isAbsent() {
 			return nil, fmt.Errorf("read record %s: %w", key, api.ErrNotFound)
 		}
-		if !retries.waitToRetry(&read.attempt) {
+		if requestCount = read.requestCount; !retries.waitToRetry(&read.attempt) {
 			if read.isDownloadLate {
 				return nil, fmt.Errorf("read record %s: %w: a holder has it, but the download did not end in time", key, api.ErrBusy)
 			}
@@ -142,6 +145,8 @@ type readAttempt struct {
 	startedAt sched.Instant
 	// isBackground keeps the attempt's latency from the governor.
 	isBackground bool
+	// requestCount counts the requests of wire.MethodRead, including those of earlier attempts.
+	requestCount int
 
 	// early is nil unless the first parts were requested together with the size.
 	early *earlyParts
@@ -180,7 +185,20 @@ func (r *readAttempt) readLocally() bool {
 	return err == nil && record.ComputeKey(data) == r.key
 }
 
-func (r *readAttempt) send(member *identity.Member) { r.fanout.Send(member, r.buildRequest()) }
+func (r *readAttempt) send(member *identity.Member) { r.sendRequest(member, r.buildRequest()) }
+
+func (r *readAttempt) sendRequest(member *identity.Member, request transport.Message) {
+	if r.requestCount++; r.requestCount <= unshedRequestCount && !r.isBackground && r.service.isLeaseRenewedOnTime() {
+		r.fanout.Send(member, request)
+	} else {
+		r.fanout.SendOrShed(member, request)
+	}
+}
+
+// isLeaseRenewedOnTime reports whether half of the lease remains. Until then, a backlog endangers no lease, which is what shedding protects.
+func (s *Reader) isLeaseRenewedOnTime() bool {
+	return s.Membership.GetLocalState().HasLease(s.Runtime.Now().Add(s.Network.LeaseDuration() / 2))
+}
 
 func (r *readAttempt) buildRequest() transport.Message {
 	plan := r.service.planParts(r.view, replica.SmallRecordSize)
@@ -244,14 +262,14 @@ func (r *readAttempt) askGroup() bool {
 			dialTime = s.estimateDialTime(unasked[0])
 			request := r.buildRequest()
 			request.OnSlowHandler = onSlowHandler
-			r.fanout.Send(unasked[0], request)
+			r.sendRequest(unasked[0], request)
 		}
 		if len(unasked) > 0 && !s.Client.IsConnected(unasked[0]) {
 			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)
 		}
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay+dialTime, r.deadline.Sub(s.Runtime.Now())))
 		if ok && reply.GetStatus() != wire.StatusNoReply {
-			ticket.Complete()
+			ticket.CompleteReply(len(reply.Body))
 		}
 		switch sendCount = 1; {
 		case !ok && s.Runtime.Now().Sub(startedAt) < s.getQueueingAllowance() && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
@@ -288,7 +306,7 @@ func (r *readAttempt) askGroup() bool {
 func (r *readAttempt) admitFirstRequest() (ticket *flow.Ticket, isAdmitted bool) {
 	s := r.service
 	queuedAt := s.Runtime.Now()
-	ticket, err := s.firstRequests.AdmitMessage(replica.SmallRecordSize, r.startedAt.Add(admissionTimeout))
+	ticket, err := s.firstRequests.AdmitReply(replica.SmallRecordSize, r.startedAt.Add(admissionTimeout))
 	if err != nil {
 		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
 		return nil, false

@@ -1,17 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/peer/flow"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
@@ -23,42 +18,6 @@ func runKnownBugScript(t *testing.T, id string, memberCount int, hour time.Durat
 		t.Fatal(result.Violation)
 	}
 	knownbug.Expect(t, id, symptom)
-}
-
-// Each packet for the entry node waits for its next turn on the processor. The links have no limit.
-func TestKnownBugSchedulingDelayRefusesReads(t *testing.T) {
-	t.Parallel()
-	const turnInterval, readInterval, readCount = 2 * time.Second, 100 * time.Millisecond, 700
-	runKnownBugScript(t, "K132", guardMemberCount, 10*time.Minute, func(f *guardFixture) error {
-		f.tuning.Replication.CacheBytes = -1
-		entry := f.getFarthest()
-		f.restartAndSettle(entry)
-		f.sleep(30 * time.Second)
-		countRefusals := func(readCount int) (refusedCount int) {
-			tasks := sched.NewTaskGroup(entry.run.process, readCount)
-			for range readCount {
-				tasks.Go(func() {
-					_, err := entry.run.node.ReadRecord(f.saved.Key, api.AdmitAll)
-					if f.require(err == nil || errors.Is(err, flow.ErrOverloaded), "ReadRecord returned %v, expected nil or flow.ErrOverloaded", err); err != nil {
-						refusedCount++
-					}
-				})
-				f.sleep(readInterval)
-			}
-			f.measureCall(entry, tasks.Wait)
-			return refusedCount
-		}
-		f.require(countRefusals(readCount/10) == 0, "reads are refused without a scheduling delay")
-		f.round.filters = append(f.round.filters, &packetFilter{func(packet *simnet.Packet) {
-			if f.membersByKey[packet.To] == entry {
-				packet.Delay += turnInterval - packet.SentAt%turnInterval
-			}
-		}})
-		if refusedCount := countRefusals(readCount); refusedCount > 0 {
-			return fmt.Errorf("%d of %d reads were refused for a full link, with a scheduling delay of up to %v", refusedCount, readCount, turnInterval)
-		}
-		return nil
-	})
 }
 
 // /readyz answers 503 unless api.Status.Voting is set.

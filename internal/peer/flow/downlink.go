@@ -1,0 +1,113 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// A reply can be late because it has waited for a processor, which a smaller window does not shorten. A downlink therefore
+// leaves out the delay that its own timer shares, and the congestion that a recent reply has not met. See journal/bugs/k132-scheduling-delay-refuses-reads.md.
+
+const (
+	// lateShareInterval is the time constant of the smoothed share of scheduling delay.
+	lateShareInterval = time.Second
+	// The least latency covers one to two times minLatencyInterval.
+	minLatencyInterval = 3 * time.Second
+)
+
+// NewDownlink returns a Link for reads. Unlike an upload, a read costs its node hardly more CPU time in flight than in the queue.
+func NewDownlink(runtime sched.Runtime, network Network, initialBytes int) *Link {
+	link := NewLink(runtime, network, initialBytes)
+	link.isDownlink = true
+	return link
+}
+
+// schedulingMeter measures the share of the time in which a node's tasks wait for the processor.
+type schedulingMeter struct {
+	lateShare float64
+	sampledAt sched.Instant
+}
+
+// addSleep takes a sleep for the duration requested that has lasted from startedAt until now.
+func (m *schedulingMeter) addSleep(startedAt, now sched.Instant, requested time.Duration) {
+	elapsed, lateShare := max(now.Sub(startedAt), requested), m.getLateShare(startedAt)
+	weight := min(float64(elapsed)/float64(lateShareInterval), 1)
+	m.lateShare, m.sampledAt = lateShare+weight*(float64(elapsed-requested)/float64(elapsed)-lateShare), now
+}
+
+func (m *schedulingMeter) getLateShare(now sched.Instant) float64 {
+	if now.Sub(m.sampledAt) > settlingDuration {
+		return 0
+	}
+	return m.lateShare
+}
+
+// estimateDelay returns the part of latency that was scheduling delay.
+func (m *schedulingMeter) estimateDelay(now sched.Instant, latency time.Duration) time.Duration {
+	return time.Duration(float64(latency) * m.getLateShare(now))
+}
+
+// minLatencyFilter has the least latency of the current and of the previous minLatencyInterval, or zero for an interval without a sample.
+type minLatencyFilter struct {
+	current, previous time.Duration
+	startedAt         sched.Instant
+}
+
+func (f *minLatencyFilter) addSample(now sched.Instant, latency time.Duration) {
+	if age := now.Sub(f.startedAt); age >= 2*minLatencyInterval {
+		*f = minLatencyFilter{startedAt: now}
+	} else if age >= minLatencyInterval {
+		*f = minLatencyFilter{previous: f.current, startedAt: now}
+	}
+	f.current = min(cmp.Or(f.current, sched.Forever), max(latency, 1))
+}
+
+// getMinimum returns sched.Forever without a recent sample.
+func (f *minLatencyFilter) getMinimum(now sched.Instant) time.Duration {
+	if f.current == 0 || now.Sub(f.startedAt) >= 2*minLatencyInterval {
+		return sched.Forever
+	}
+	return min(f.current, cmp.Or(f.previous, sched.Forever))
+}
+
+// getCongestion returns the part of the pings' delay that a queue on the link can explain. Such a queue delays every reply.
+func (l *Link) getCongestion(now sched.Instant) time.Duration {
+	congestion := l.network.GetCongestion()
+	if !l.isDownlink || congestion == 0 {
+		return congestion
+	}
+	congestion = min(congestion, l.minLatency.getMinimum(now))
+	return congestion - l.scheduling.estimateDelay(now, congestion)
+}
+
+// addSample takes the arrival of a message or a part that took latency, for a request of which serviceTime was spent in no queue.
+func (l *Link) addSample(now sched.Instant, sent departure, latency, serviceTime time.Duration) {
+	if l.isDownlink {
+		l.minLatency.addSample(now, latency)
+		serviceTime = max(serviceTime, l.scheduling.estimateDelay(now, now.Sub(sent.sentAt)))
+	}
+	l.window.addSample(now, sent, serviceTime)
+}
+
+// AdmitReply is AdmitMessage for a reply of unknown size, up to maxBytes. It charges the smoothed size of the replies since the link was last idle.
+func (l *Link) AdmitReply(maxBytes int, deadline sched.Instant) (*Ticket, error) {
+	l.mutex.Lock()
+	if l.window.isIdle(l.runtime.Now()) {
+		l.replyBytes = 0
+	}
+	l.replyBytes = cmp.Or(l.replyBytes, maxBytes)
+	byteCount := getChargedBytes(l.replyBytes)
+	l.mutex.Unlock()
+	return l.AdmitMessage(byteCount, deadline)
+}
+
+// CompleteReply is Complete for a ticket of AdmitReply, whose reply had byteCount bytes.
+func (t *Ticket) CompleteReply(byteCount int) {
+	l := t.link
+	l.mutex.Lock()
+	l.replyBytes += (byteCount - l.replyBytes) / (2 * smoothingDivisor)
+	l.mutex.Unlock()
+	t.Complete()
+}
