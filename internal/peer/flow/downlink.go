@@ -27,21 +27,24 @@ func NewDownlink(runtime sched.Runtime, network Network, initialBytes int) *Link
 // schedulingMeter measures the share of the time in which a node's tasks wait for the processor.
 type schedulingMeter struct {
 	lateShare float64
-	sampledAt sched.Instant
+	// sleptAt is the start of the running sleep of reviewInterval, or zero. sampledAt is the end of the last.
+	sleptAt, sampledAt sched.Instant
 }
 
-// addSleep takes a sleep for the duration requested that has lasted from startedAt until now.
-func (m *schedulingMeter) addSleep(startedAt, now sched.Instant, requested time.Duration) {
-	elapsed, lateShare := max(now.Sub(startedAt), requested), m.getLateShare(startedAt)
-	weight := min(float64(elapsed)/float64(lateShareInterval), 1)
-	m.lateShare, m.sampledAt = lateShare+weight*(float64(elapsed-requested)/float64(elapsed)-lateShare), now
+func (m *schedulingMeter) endSleep(now sched.Instant) {
+	*m = schedulingMeter{lateShare: m.getLateShare(now), sampledAt: now}
 }
 
-func (m *schedulingMeter) getLateShare(now sched.Instant) float64 {
-	if now.Sub(m.sampledAt) > settlingDuration {
-		return 0
+// getLateShare includes a sleep that is overdue, because the replies that it explains can be handled first.
+func (m *schedulingMeter) getLateShare(now sched.Instant) (lateShare float64) {
+	if cmp.Or(m.sleptAt, now).Sub(m.sampledAt) <= settlingDuration {
+		lateShare = m.lateShare
 	}
-	return m.lateShare
+	if elapsed := now.Sub(m.sleptAt); m.sleptAt != 0 && elapsed >= reviewInterval {
+		weight := min(float64(elapsed)/float64(lateShareInterval), 1)
+		lateShare += weight * (float64(elapsed-reviewInterval)/float64(elapsed) - lateShare)
+	}
+	return lateShare
 }
 
 // estimateDelay returns the part of latency that was scheduling delay.

@@ -136,7 +136,7 @@ func (l *Link) enqueue(ticket *Ticket) (isWaiting bool) {
 	ticket.decided, l.waiters, l.isBacklogged = l.runtime.NewSignal(), append(l.waiters, ticket), true
 	l.admitWaiters(now)
 	if !l.isReviewing {
-		l.isReviewing = true
+		l.isReviewing, l.scheduling.sleptAt = true, now
 		l.runtime.Go(l.runReviews)
 	}
 	return true
@@ -223,19 +223,17 @@ func (l *Link) admitWaiters(now sched.Instant) {
 }
 
 func (l *Link) runReviews() {
-	for isReviewing := true; isReviewing; {
-		sleptAt := l.runtime.Now()
+	for isReviewing := true; isReviewing; isReviewing = l.reviewWaiters() {
 		sched.Sleep(l.runtime, reviewInterval)
-		isReviewing = l.reviewWaiters(sleptAt)
 	}
 }
 
-// reviewWaiters repeats the decision on each waiter with the latest rates, and reports whether any remains. It was due reviewInterval after sleptAt.
-func (l *Link) reviewWaiters(sleptAt sched.Instant) bool {
+// reviewWaiters repeats the decision on each waiter with the latest rates, and reports whether any remains.
+func (l *Link) reviewWaiters() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.runtime.Now()
-	l.scheduling.addSleep(sleptAt, now, reviewInterval)
+	l.scheduling.endSleep(now)
 	l.dropOvertaken(now)
 	for _, waiter := range l.waiters {
 		waiter.countWaiting(-1)
@@ -252,6 +250,8 @@ func (l *Link) reviewWaiters(sleptAt sched.Instant) bool {
 	l.admitWaiters(now)
 	if l.isReviewing = len(l.waiters) > 0; !l.isReviewing {
 		l.waiters = nil
+	} else {
+		l.scheduling.sleptAt = now
 	}
 	return l.isReviewing
 }
