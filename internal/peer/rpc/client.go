@@ -15,6 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
@@ -107,6 +108,8 @@ type Client struct {
 	stableAddresses map[identity.PublicKey][]string
 	// backlogLimit is zero until EnableShedding, and then immutable.
 	backlogLimit time.Duration
+	// governor is nil until SetGovernor.
+	governor atomic.Pointer[qos.Governor]
 
 	sentBytes, receivedBytes atomic.Int64
 	stalledWriteBytes        atomic.Int64
@@ -149,6 +152,7 @@ func (c *Client) Serve(handler transport.Handler) {
 	c.handler, handler = handler, wire.LimitDecoding(handler)
 	c.transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 		c.observeRequest(sender, wire.Method(request.Kind))
+		c.yieldBeforeHandler(wire.Method(request.Kind))
 		reply := handler(sender, class, request)
 		c.receivedBytes.Add(measureMessage(request))
 		c.sentBytes.Add(measureMessage(reply))
@@ -372,6 +376,7 @@ func (c *Client) getHealth(peer *identity.Member) *peerHealth {
 // Call sends request and waits for the reply, or until peer has stalled. A peer that has stalled already gets only control requests,
 // because it would have to answer all abandoned ones when it recovers.
 func (c *Client) Call(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration) Reply {
+	c.Yield(peer, getYieldPolicy(wire.Method(request.Kind)).callTimeout)
 	if class != transport.ClassControl && c.GetHealth(peer).IsStalled {
 		sched.Sleep(c.runtime, probeDelay) // A ping may show that the stall is over.
 		if c.GetHealth(peer).IsStalled {

@@ -1,4 +1,4 @@
-// Package qos shares a node's disk and CPU among background jobs, and slows them down when reads become slow.
+// Package qos shares a node's disk and CPU among background jobs, and slows them down when reads become slow or processors scarce.
 // Reads and writes never pass through it. No job holds a slot while it waits for a peer.
 package qos
 
@@ -77,6 +77,7 @@ type Governor struct {
 	runtime     sched.Runtime
 	options     Options
 	getDiskFill func() float64
+	processor   *processorBudget
 
 	mutex        sync.Mutex // protects the fields below
 	queue        []*job     // ascending by finishTag
@@ -91,7 +92,10 @@ type Governor struct {
 // NewGovernor returns a governor. getDiskFill returns the used fraction of the quota and must not block.
 func NewGovernor(runtime sched.Runtime, options Options, getDiskFill func() float64) *Governor {
 	options.SlotCount = options.GetSlotCount()
-	governor := &Governor{runtime: runtime, options: options, getDiskFill: getDiskFill}
+	governor := &Governor{runtime: runtime, options: options, getDiskFill: getDiskFill, processor: newProcessorBudget(runtime)}
+	if options.Unthrottled {
+		governor.processor.meter = nil
+	}
 	governor.budget.noteRead(runtime.Now()) // A newcomer gets no reads yet, but the nodes that it copies from do.
 	return governor
 }
@@ -121,7 +125,9 @@ func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func())
 	if queued == nil || !queued.admitted.Wait(timeout) && g.cancel(queued) {
 		return false
 	}
+	meter := g.processor.startJob(bytes)
 	work()
+	meter.chargeBytes(0, 0)
 	g.releaseSlot()
 	return true
 }
@@ -135,8 +141,13 @@ func (g *Governor) RunInTurns(class Class, totalBytes int, work func(chargeBytes
 	}
 	flow, paidBytes, movedBytes := Flow{Class: class}, min(totalBytes, TurnBytes), 0
 	g.enqueue(flow, max(paidBytes, minJobBytes)).admitted.Wait(sched.Forever)
+	meter := g.processor.startJob(0)
 	work(func(bytes int) {
-		if movedBytes += bytes; movedBytes < paidBytes || movedBytes >= totalBytes {
+		if movedBytes += bytes; movedBytes >= totalBytes {
+			meter.chargeBytes(bytes, 0)
+			return
+		}
+		if meter.chargeBytes(bytes, maxJobWait); movedBytes < paidBytes {
 			return
 		}
 		dueBytes := min(totalBytes, movedBytes+TurnBytes) - paidBytes
@@ -144,6 +155,7 @@ func (g *Governor) RunInTurns(class Class, totalBytes int, work func(chargeBytes
 		g.releaseSlot()
 		next.admitted.Wait(sched.Forever)
 		paidBytes += dueBytes
+		meter = g.processor.startJob(0)
 	})
 	g.releaseSlot()
 }

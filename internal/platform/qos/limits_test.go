@@ -1,18 +1,18 @@
 package qos
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-// measureSlowReadShare runs endless jobs that each hold the processor for jobDuration. A read that arrives during one takes a second.
-// It returns the share of such reads once the governor has had 30 s to adapt.
+// measureSlowReadShare runs endless jobs that each hold the processor for jobDuration. A read that arrives during one takes a second,
+// and a task that wakes up waits for its end. It returns the share of such reads once the governor has had 30 s to adapt.
 func measureSlowReadShare(t *testing.T, jobDuration time.Duration) float64 {
-	g, isRunning, jobCount, readCount, slowCount := newTestGovernor(t, 0), false, 0, 0, 0
+	isRunning, jobCount, readCount, slowCount := false, 0, 0, 0
+	var jobEndsAt sched.Instant
+	g := newMeteredGovernor(t, func(now sched.Instant) time.Duration { return max(jobEndsAt.Sub(now), 0) })
 	g.process.Go(func() {
 		for ; ; sched.Sleep(g.process, 7*time.Millisecond) {
 			latency := time.Millisecond
@@ -26,7 +26,7 @@ func measureSlowReadShare(t *testing.T, jobDuration time.Duration) float64 {
 	g.process.Go(func() {
 		for ; ; jobCount++ {
 			g.Run(Flow{Class: ClassHandoff}, testJobBytes, sched.Forever, func() {
-				isRunning = true
+				isRunning, jobEndsAt = true, g.process.Now().Add(jobDuration)
 				sched.Sleep(g.process, jobDuration)
 				isRunning = false
 			})
@@ -40,14 +40,12 @@ func measureSlowReadShare(t *testing.T, jobDuration time.Duration) float64 {
 	return float64(slowCount) / float64(readCount)
 }
 
-func TestKnownBugBackgroundWorkKeepsAScarceProcessor(t *testing.T) {
+func TestBackgroundWorkYieldsAScarceProcessor(t *testing.T) {
 	const maxShare = 0.5
 	if share := measureSlowReadShare(t, time.Millisecond); share > maxShare {
-		t.Fatalf("%.2f of the reads are slow beside jobs of 1 GiB/s, expected at most %.2f", share, maxShare)
+		t.Errorf("%.2f of the reads are slow beside jobs of 1 GiB/s, expected at most %.2f", share, maxShare)
 	}
-	var symptom error
 	if share := measureSlowReadShare(t, 100*time.Millisecond); share > maxShare {
-		symptom = fmt.Errorf("%.2f of the reads are slow beside jobs that the processor limits to 10 MiB/s, expected at most %.2f", share, maxShare)
+		t.Errorf("%.2f of the reads are slow beside jobs that the processor limits to 10 MiB/s, expected at most %.2f", share, maxShare)
 	}
-	knownbug.Expect(t, "K131", symptom)
 }

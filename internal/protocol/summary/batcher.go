@@ -12,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
@@ -68,6 +69,7 @@ func NewBatcher(runtime sched.Runtime, client *rpc.Client, members *membership.S
 	b := &Batcher{
 		Runtime: runtime, GetCongestion: client.GetCongestion,
 		AdmitRequest: func(member *identity.Member, countQueries func() int) func() {
+			client.Yield(member, qos.MaxStartWait)
 			return window.admitRequest(client.GetIdleRoundTrip(member), countQueries)
 		},
 		syncTable: func(member *identity.Member) { members.SyncTable(member) },

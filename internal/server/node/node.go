@@ -158,6 +158,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 		logger.Error("the disk has failed, so the node does not vote until it restarts", "error", fs.WaitForFailure())
 	})
 	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
+	n.client.SetGovernor(governor)
 	n.store.SetThrottle(func(bytes int, isCompaction bool) {
 		class := qos.ClassMaintenance
 		if isCompaction {

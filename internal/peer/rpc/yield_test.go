@@ -1,0 +1,64 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
+)
+
+// starvedRuntime reports a scheduling delay of a second in every sample.
+type starvedRuntime struct{ sched.Runtime }
+
+func (r starvedRuntime) MeasureDelay(interval time.Duration) time.Duration {
+	sched.Sleep(r, interval)
+	return time.Second
+}
+
+// promptTransport answers every call at once, and keeps the handler.
+type promptTransport struct{ handler transport.Handler }
+
+func (p *promptTransport) Serve(handler transport.Handler)   { p.handler = handler }
+func (*promptTransport) IsConnected(identity.PublicKey) bool { return true }
+
+func (*promptTransport) Call(_ transport.Peer, _ transport.Class, _ transport.Message, _ time.Duration, done func(transport.Message, error)) {
+	done(wire.StatusOK.NewReply(), nil)
+}
+
+func TestOnlyBackgroundMethodsYieldAScarceProcessor(t *testing.T) {
+	type waits struct{ call, handler bool }
+	for method, expected := range map[wire.Method]waits{
+		wire.MethodGossip: {true, true}, wire.MethodCompareMembers: {true, true}, wire.MethodList: {true, true}, wire.MethodPush: {true, true},
+		wire.MethodSummarize: {false, true}, wire.MethodPing: {}, wire.MethodHeartbeat: {}, wire.MethodEvict: {}, wire.MethodRead: {}, wire.MethodWrite: {},
+	} {
+		var actual waits
+		scheduler := simsched.New(1)
+		scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+			network, peer := &promptTransport{}, &identity.Member{}
+			client := NewClient(runtime, network, identity.PublicKey{1})
+			client.SetGovernor(qos.NewGovernor(starvedRuntime{runtime}, qos.Options{}, func() float64 { return 0 }))
+			client.Serve(func(identity.PublicKey, transport.Class, transport.Message) transport.Message {
+				return wire.StatusOK.NewReply()
+			})
+			client.governor.Load().YieldBeforeStart(100, qos.MaxStartWait)
+			sched.Sleep(runtime, time.Second)
+			hasWaited := func(step func()) bool {
+				startedAt := runtime.Now()
+				for range 1000 {
+					step()
+				}
+				return runtime.Now() > startedAt
+			}
+			actual.call = hasWaited(func() { client.Call(peer, transport.ClassControl, method.NewRequest(), time.Second) })
+			actual.handler = hasWaited(func() { network.handler(peer.Certificate.PublicKey, transport.ClassControl, method.NewRequest()) })
+		})
+		if scheduler.Close(); actual != expected {
+			t.Errorf("the waits of %v are %+v, expected %+v", method, actual, expected)
+		}
+	}
+}

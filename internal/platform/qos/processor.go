@@ -1,0 +1,192 @@
+package qos
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// The processor's budget counts steps. A step is about the work of one small request. journal/bugs/k131-background-work-keeps-the-processor.md
+// has the measurements behind these values.
+const (
+	// A job takes one step for each stepBytes that it moves, or for each stepDuration that it runs if that is more.
+	stepBytes    = 256 << 10
+	stepDuration = 2 * time.Millisecond
+
+	sampleInterval = 50 * time.Millisecond
+	// maxSchedulingDelay is above the time slice of one competing thread and the slack of a timer. A read needs about 10 to 50 wake-ups.
+	maxSchedulingDelay = 8 * time.Millisecond
+	// The window is unlimited from limitLifetime after the last sample above maxSchedulingDelay.
+	limitLifetime = 2 * time.Second
+	// A sample follows minSampledStepCount steps or the end of the credit, so that an idle node has no further wake-ups.
+	minSampledStepCount = 8
+
+	// minWindow times serviceFactor is up to 30 MiB/s, which keeps minBytesPerSecond, or a quarter of the time for a slower job.
+	minWindow = 1
+	// A decrease starts from the steps that were taken, or from minDecreaseWindow.
+	minDecreaseWindow = 4
+	windowIncrement   = 0.5
+	// serviceFactor lets work that has started take more steps than new work, because its delay causes pings, queries and retries.
+	serviceFactor = 6
+	// maxDebtStepCount bounds what one job, such as one on a hung disk, takes from later ones.
+	maxDebtStepCount = 2 * TurnBytes / stepBytes
+)
+
+// laneIndex selects a share of the processor's budget. Neither lane can starve the other.
+type laneIndex int
+
+const (
+	// laneStart has the operations that this node starts.
+	laneStart laneIndex = iota
+	// laneService has the requests of peers, and the governor's jobs.
+	laneService
+	laneCount
+)
+
+var laneFactors = [laneCount]float64{laneStart: 1, laneService: serviceFactor}
+
+type stepWaiter struct {
+	stepCount float64
+	deadline  sched.Instant
+	admitted  sched.Signal
+}
+
+type stepLane struct {
+	// credit is the steps that are left of the current interval. It is negative after a large job.
+	credit, spentCount float64
+	waiters            []*stepWaiter // ascending by deadline
+}
+
+func (l *stepLane) spendSteps(stepCount float64) {
+	l.credit, l.spentCount = max(l.credit-stepCount, -maxDebtStepCount), l.spentCount+stepCount
+}
+
+// startInterval grants stepCount steps, and admits the waiters that they pay for.
+func (l *stepLane) startInterval(stepCount float64) {
+	l.credit, l.spentCount = min(l.credit+stepCount, stepCount), 0
+	admittedCount := 0
+	for ; admittedCount < len(l.waiters) && l.credit > 0; admittedCount++ {
+		l.spendSteps(l.waiters[admittedCount].stepCount)
+		l.waiters[admittedCount].admitted.Notify()
+	}
+	l.waiters = slices.Delete(l.waiters, 0, admittedCount)
+}
+
+// processorBudget limits the steps of background work while the tasks of this process wait for a processor, whichever process occupies it.
+// The latency of reads cannot show that: a node with much background work may serve few reads, and still delay those of other nodes on its machine.
+type processorBudget struct {
+	runtime sched.Runtime
+	// meter is nil if computations take no time. Nothing is limited then.
+	meter sched.DelayMeter
+
+	mutex sync.Mutex // protects the fields below
+	lanes [laneCount]stepLane
+	// window is the steps of laneStart per sample, and infinite while there is no limit.
+	window     float64
+	isSampling bool
+	// delayedAt is the time of the last sample above maxSchedulingDelay.
+	delayedAt sched.Instant
+}
+
+func newProcessorBudget(runtime sched.Runtime) *processorBudget {
+	budget := &processorBudget{runtime: runtime, window: math.Inf(1)}
+	budget.meter, _ = runtime.(sched.DelayMeter)
+	budget.startInterval()
+	return budget
+}
+
+// admitSteps blocks until the lane has credit, or for timeout. Waiters are admitted in the order of their deadlines.
+func (p *processorBudget) admitSteps(index laneIndex, stepCount float64, timeout time.Duration) {
+	if p.meter == nil {
+		return
+	}
+	lane := &p.lanes[index]
+	p.mutex.Lock()
+	if !p.isSampling && p.isLimited() && p.runtime.Now().Sub(p.delayedAt) >= limitLifetime {
+		p.window = math.Inf(1)
+		p.startInterval()
+	}
+	if lane.credit > 0 || timeout <= 0 {
+		if lane.spendSteps(stepCount); !p.isSampling && p.needsSample() {
+			p.isSampling = true
+			p.runtime.Go(p.runSampler)
+		}
+		p.mutex.Unlock()
+		return
+	}
+	waiter := &stepWaiter{stepCount: stepCount, deadline: p.runtime.Now().Add(timeout), admitted: p.runtime.NewSignal()}
+	insertIndex := sort.Search(len(lane.waiters), func(index int) bool { return lane.waiters[index].deadline > waiter.deadline })
+	lane.waiters = slices.Insert(lane.waiters, insertIndex, waiter)
+	p.mutex.Unlock()
+	if !waiter.admitted.Wait(timeout) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		lane.waiters = slices.DeleteFunc(lane.waiters, func(other *stepWaiter) bool { return other == waiter })
+	}
+}
+
+// jobMeter charges a running job to laneService.
+type jobMeter struct {
+	budget *processorBudget
+	// paidUntil is when the steps that the job has paid for end.
+	paidUntil sched.Instant
+}
+
+// startJob blocks until laneService has credit, and charges it for a job that moves bytes.
+func (p *processorBudget) startJob(bytes int) jobMeter {
+	stepCount := 1 + float64(bytes)/stepBytes
+	p.admitSteps(laneService, stepCount, maxJobWait)
+	return jobMeter{budget: p, paidUntil: p.runtime.Now().Add(time.Duration(stepCount * float64(stepDuration)))}
+}
+
+// chargeBytes charges further bytes, or the time since paidUntil if that is more. It blocks for up to timeout while the lane has no credit.
+func (m *jobMeter) chargeBytes(bytes int, timeout time.Duration) {
+	runtime := m.budget.runtime
+	m.budget.admitSteps(laneService, max(float64(bytes)/stepBytes, float64(runtime.Now().Sub(m.paidUntil))/float64(stepDuration)), timeout)
+	m.paidUntil = runtime.Now()
+}
+
+func (p *processorBudget) isLimited() bool { return !math.IsInf(p.window, 1) }
+
+// needsSample is true whenever a lane lacks credit, because only a sample grants more. The caller holds mutex.
+func (p *processorBudget) needsSample() bool {
+	return slices.ContainsFunc(p.lanes[:], func(lane stepLane) bool { return lane.credit <= 0 || lane.spentCount >= minSampledStepCount })
+}
+
+func (p *processorBudget) runSampler() {
+	for isSampling := true; isSampling; {
+		delay := p.meter.MeasureDelay(sampleInterval)
+		p.mutex.Lock()
+		p.adjustToDelay(p.runtime.Now(), delay)
+		isSampling = p.needsSample()
+		p.startInterval()
+		p.isSampling = isSampling
+		p.mutex.Unlock()
+	}
+}
+
+// adjustToDelay halves the window after a long delay, and otherwise raises it if it was used. The caller holds mutex.
+func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) {
+	usedWindow := 0.0
+	for index, lane := range p.lanes {
+		usedWindow = max(usedWindow, lane.spentCount/laneFactors[index])
+	}
+	switch {
+	case delay > maxSchedulingDelay:
+		p.window, p.delayedAt = max(minWindow, min(p.window, max(usedWindow, minDecreaseWindow))/2), now
+	case now.Sub(p.delayedAt) >= limitLifetime:
+		p.window = math.Inf(1)
+	case usedWindow >= p.window/2:
+		p.window = increaseFactor*p.window + windowIncrement
+	}
+}
+
+func (p *processorBudget) startInterval() {
+	for index := range p.lanes {
+		p.lanes[index].startInterval(laneFactors[index] * p.window)
+	}
+}

@@ -1,0 +1,18 @@
+package mutation
+
+func init() {
+	registerMutations("processor", []mutation{
+		{"a long scheduling delay limits nothing", detectByTest("platform/qos", "TestStepsFollowTheSchedulingDelay"), []edit{
+			{"platform/qos/processor.go", "case delay > maxSchedulingDelay:", "case delay > time.Hour:"},
+		}},
+		{"a slow job pays only for its bytes", detectByTest("platform/qos", "TestBackgroundWorkYieldsAScarceProcessor"), []edit{
+			{"platform/qos/governor.go", "work()\n\tmeter.chargeBytes(0, 0)", "work()\n\t_ = meter"},
+		}},
+		{"urgent steps wait behind others", detectByTest("platform/qos", "TestUrgentStepsPrecedeOthersAndNoneExceedsItsTimeout"), []edit{
+			{"platform/qos/processor.go", "lane.waiters[index].deadline > waiter.deadline", "index < 0"},
+		}},
+		{"background handlers keep the processor", detectByTest("peer/rpc", "TestOnlyBackgroundMethodsYieldAScarceProcessor"), []edit{
+			{"peer/rpc/client.go", "c.yieldBeforeHandler(wire.Method(request.Kind))", ""},
+		}},
+	})
+}
