@@ -12,9 +12,7 @@ They are left to the work on speed, and no fix is attempted here. Each test runs
 ## K131: background work does not yield the processor
 
 - **Cause.** The governor limits bytes, starts at 16 GiB/s and never goes below 24 MiB/s (`qos/budget.go`), which a starved node does not reach. Gossip, summaries and handshakes bypass it. Read handlers wait behind all of them in Go's run queue.
-- **State.** Open. No experiment has passed `join_wave_slows_reads.py`.
-- **Test.** `TestKnownBugBackgroundWorkKeepsAScarceProcessor`: beside jobs that the processor limits to 10 MiB/s, every read stays slow. Jobs of 1 GiB/s are the control.
-- **Without a test:** the work that bypasses the governor, and the wait in the run queue. Computation takes no virtual time, so only the timing of real processes shows them.
+- **State.** [Fixed](k131-background-work-keeps-the-processor.md).
 
 ## K132: reads get 429 on an idle link
 

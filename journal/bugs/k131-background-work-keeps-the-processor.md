@@ -1,0 +1,54 @@
+# K131: background work does not yield the processor
+
+**Found by** a model that did not write the code, in the [run on 1,000 nodes](../decisions/full-size-baseline.md). Read p99 reached 3 to 15 s while many nodes returned or joined.
+`join_wave_slows_reads.py` shows it on one machine: 12 nodes join 100 on 4 cores, under 50 reads a second.
+
+## Cause
+
+The governor's only signal was the latency of the node's own reads, and its only effect a byte rate of at least 24 MiB/s. A node of the script serves one read a second,
+and needs no such rate to fill its 25th of a core. Most of the work is small requests, which the governor never saw: 37,000 for summaries, 17,000 challenges and 11,000 for gossip.
+
+A read waits mainly in the **kernel's** run queue. The threads' `schedstat` counters, in intervals of 2 s:
+
+| Waiting threads of the 100 nodes | Wait per time slice, ms | Read p50, ms | Slowest read, ms |
+| --- | --- | --- | --- |
+| 0.6 | 0.2 | 2 | 27 |
+| 27 | 1.0 | 5 | 60 |
+| 125 | 3.0 | 31 | 261 |
+| 248 to 297 | 8.3 to 8.9 | 193 to 208 | 1,618 to 2,635 |
+
+The waits in Go's run queue and for locks follow from that, because a preempted thread keeps its Go processor and its locks. In traces of 6 nodes, goroutines were runnable for 331 s in all,
+and waited 181 s for locks, spread over many. The collector had 11% of the processor time.
+
+## Fix
+
+The governor samples the **scheduling delay**: how late a sleep of 50 ms ends, plus one pass through Go's global run queue (`sched/delay.go`). That needs no reads, sees other processes, and is portable.
+A sample above 8 ms halves a window of steps, and a prompt one raises it by a quarter (`qos/processor.go`). There is no limit from 2 s after the last late sample, and no sample on an idle node.
+
+- **New work waits first.** Audits, batches of summary queries and the calls of table exchanges wait before their timeouts start. Waiting queries join the same batch, so there are fewer requests.
+- **Work that has started gets 6 times as many steps**, from a credit of its own: peers' background handlers, proofs, fetches and compactions. A job pays for its bytes, or for its time if that is more.
+- **Every wait is bounded**, and the earliest deadline goes first. Pings, heartbeats, evictions and clients' requests never wait. `rpc/yield.go` has the methods.
+
+The simulator's runtime has no such meter, so its schedules are unchanged.
+
+## Options that failed
+
+Single runs of a prototype with one credit for all work. Processor time is that of the 100 founders.
+
+| What waits | Worst p99, s | Settled after, s | Processor time, s | Pings; prover queries |
+| --- | --- | --- | --- | --- |
+| Nothing | 1.37 | 16 | 44 | 8,400; 24,100 |
+| Everything, handlers for up to 1 s, samples every 25 ms | 0.53 | 29 | 69 | 20,600; 33,200 |
+| Audits and summary queries, samples every 60 ms | 0.84 | 18 | 52 | 8,300; 18,100 |
+| Those, table exchanges and listings | 0.62 | 16 | 44 | 4,500; 3,100 |
+| Those and jobs | 0.44 | 18 | 49 | 6,100; 6,700 |
+
+Holding a request that has arrived costs more than answering it: its sender pings, asks for progress and retries. Hence the two credits.
+
+Not built: threads of low priority [stall the collector](../decisions/background-rate.md#what-did-not-work), and TLS and sockets keep the normal one. A bound on running handlers leaves 112 runnable threads even at one per node.
+`/sched/latencies` misses the kernel's delay in waking the poller. `schedstat` and the processor's pressure exist only on Linux, and the latter counts cores that the node cannot use.
+
+## Tests
+
+`TestBackgroundWorkYieldsAScarceProcessor` is the former known-bug test with the same load and limit. Its simulated processor now also delays the sampler, because slow reads alone cannot tell a scarce processor from a slow disk,
+for which 24 MiB/s stay guaranteed. `qos/processor_test.go` and `TestOnlyBackgroundMethodsYieldAScarceProcessor` cover the rates, the timeouts and the methods.
