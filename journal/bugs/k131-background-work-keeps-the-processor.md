@@ -25,7 +25,7 @@ and waited 181 s for locks, spread over many. The collector had 11% of the proce
 The governor samples the **scheduling delay**: how late a sleep of 50 ms ends, plus one pass through Go's global run queue (`sched/delay.go`). That needs no reads, sees other processes, and is portable.
 A sample above 8 ms halves a window of steps, and a prompt one raises it by a quarter (`qos/processor.go`). There is no limit from 2 s after the last late sample, and no sample on an idle node.
 
-- **New work waits first.** Audits, batches of summary queries and the calls of table exchanges wait before their timeouts start. Waiting queries join the same batch, so there are fewer requests.
+- **New work waits first.** Batches of summary queries and the calls of table exchanges wait before their timeouts start. Waiting queries join the same batch, so there are fewer requests.
 - **Work that has started gets 6 times as many steps**, from a credit of its own: peers' background handlers, proofs, fetches and compactions. A job pays for its bytes, or for its time if that is more.
 - **Every wait is bounded**, and the earliest deadline goes first. Pings, heartbeats, evictions and clients' requests never wait. `rpc/yield.go` has the methods.
 
@@ -44,6 +44,9 @@ Single runs of a prototype with one credit for all work. Processor time is that 
 | Those and jobs | 0.44 | 18 | 49 | 6,100; 6,700 |
 
 Holding a request that has arrived costs more than answering it: its sender pings, asks for progress and retries. Hence the two credits.
+
+Audits also waited before their start at first. The pruners of a cell then no longer challenge it together, so provers read 4.0 to 4.9 bytes per freed byte in a small `bench reclaim` instead of 3.0 to 3.6,
+and it took 3.1 to 3.6 s instead of 2.9 to 3.3 (three alternating runs). Audits now yield through their proofs alone, whose delay narrows the pruner's window.
 
 Not built: threads of low priority [stall the collector](../decisions/background-rate.md#what-did-not-work), and TLS and sockets keep the normal one. A bound on running handlers leaves 112 runnable threads even at one per node.
 `/sched/latencies` misses the kernel's delay in waking the poller. `schedstat` and the processor's pressure exist only on Linux, and the latter counts cores that the node cannot use.

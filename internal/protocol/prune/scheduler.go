@@ -196,7 +196,6 @@ func (s *scheduler) countSurveyed() int { return s.runningCount - s.unsurveyedCo
 func (s *scheduler) startTask(task func() (apply func())) {
 	s.runningCount++
 	s.service.Runtime.Go(func() {
-		s.service.Governor.YieldBeforeStart(quorum.Proof, qos.MaxStartWait)
 		apply := task()
 		s.events.Push(func() {
 			s.runningCount--
