@@ -78,6 +78,10 @@ func (t *Transport) getConnectionLimit() int {
 	return t.config.MaxConnections
 }
 
+func (t *Transport) exceedsConnectionLimit() bool {
+	return t.countRemotes() > t.config.MaxConnections+len(*t.neighbors.Load())
+}
+
 func (t *Transport) updateNeighbors() {
 	var neighbors map[identity.PublicKey]bool
 	if t.config.GetNeighbors != nil {

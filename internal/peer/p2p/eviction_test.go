@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,25 @@ func TestNeighborsStayConnected(t *testing.T) {
 		client.sweep(readClock() + idleTime)
 		if isNeighborKept, isOtherKept := client.IsConnected(neighbor.publicKey), client.IsConnected(other.publicKey); !isNeighborKept || isOtherKept != (idleTime == 0) {
 			t.Errorf("after %v the neighbor is connected: %t, the other peer: %t; expected true and %t", idleTime, isNeighborKept, isOtherKept, idleTime == 0)
+		}
+	}
+}
+
+func TestNeighborsFoundSinceTheLastSweepStayConnected(t *testing.T) {
+	var neighbors atomic.Pointer[map[identity.PublicKey]bool]
+	neighbors.Store(new(map[identity.PublicKey]bool))
+	client := startNode(t, 0, Config{MaxConnections: 1, GetNeighbors: func() map[identity.PublicKey]bool { return *neighbors.Load() }})
+	servers, keys := []*Transport{startNode(t, 1, Config{}), startNode(t, 2, Config{}), startNode(t, 3, Config{})}, map[identity.PublicKey]bool{}
+	for _, server := range servers {
+		keys[server.publicKey] = true
+	}
+	neighbors.Store(&keys)
+	for _, server := range servers {
+		expectError(t, callPeer(client, getPeer(server), testTimeout), nil)
+	}
+	for index, server := range servers {
+		if !client.IsConnected(server.publicKey) {
+			t.Errorf("neighbor %d is not connected, expected all %d", index, len(servers))
 		}
 	}
 }

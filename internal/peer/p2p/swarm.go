@@ -158,8 +158,11 @@ func (t *Transport) adoptConnection(conn network.Conn) {
 	if relayKey, isRelayed := extractRelayKey(conn.RemoteMultiaddr()); isNew && isRelayed {
 		t.watchRelay(relayKey)
 	}
-	if isNew && t.countRemotes() > t.config.MaxConnections+len(*t.neighbors.Load()) {
-		t.evictConnections(readClock(), t.config.MaxConnections)
+	if isNew && t.exceedsConnectionLimit() {
+		// The neighbors are unknown at a start, and may have changed since the last sweep.
+		if t.updateNeighbors(); t.exceedsConnectionLimit() {
+			t.evictConnections(readClock(), t.config.MaxConnections)
+		}
 	}
 }
 

@@ -105,7 +105,7 @@ type Transport struct {
 	handshakeCount atomic.Int64
 	// idleSweepCount counts the sweeps since the last message of a read or a write.
 	idleSweepCount atomic.Int32
-	// neighbors has the result of Config.GetNeighbors at the last sweep.
+	// neighbors has the latest result of Config.GetNeighbors.
 	neighbors atomic.Pointer[map[identity.PublicKey]bool]
 	// evictionMutex keeps concurrent evictions from retiring more connections than necessary.
 	evictionMutex sync.Mutex
