@@ -81,6 +81,11 @@ type Service struct {
 	// filesystemDeficitBytes is the part of the capacity for which the filesystem had no room at the last measurement.
 	filesystemDeficitBytes atomic.Int64
 
+	// interimMutex protects interimReport, which answers probes until interimExpiresAt while there is no cachedReport. It precedes mutex.
+	interimMutex     sync.Mutex
+	interimReport    transport.Message
+	interimExpiresAt sched.Instant
+
 	mutex    sync.Mutex // protects the fields below
 	tracker  health.Tracker
 	coverage health.Coverage

@@ -23,6 +23,8 @@ const (
 	firstProbeInterval = 500 * time.Millisecond
 	probeInterval      = 5 * time.Second
 	probeTimeout       = 4 * time.Second
+	// interimReportLifetime is short, because a neighbor counts the copies that a report lacks as missing until its next probe.
+	interimReportLifetime = time.Second
 )
 
 func (s *Service) runProbes() {
@@ -110,12 +112,18 @@ func (s *Service) HandleGetReport() transport.Message {
 	return wire.Encode(wire.StatusOK, report)
 }
 
-// HandleProbe answers wire.MethodProbe. A synchronized node builds one report per round, however many neighbors ask.
+// HandleProbe answers wire.MethodProbe. A synchronized node builds one report per round, however many neighbors ask, and any other one per interimReportLifetime.
 func (s *Service) HandleProbe() transport.Message {
 	if report := s.cachedReport.Load(); report != nil {
 		return *report
 	}
-	return wire.Encode(wire.StatusOK, s.buildReport(new(s.assessNode())))
+	s.interimMutex.Lock()
+	defer s.interimMutex.Unlock()
+	if s.Runtime.Now() >= s.interimExpiresAt {
+		s.interimReport = wire.Encode(wire.StatusOK, s.buildReport(new(s.assessNode())))
+		s.interimExpiresAt = s.Runtime.Now().Add(interimReportLifetime)
+	}
+	return s.interimReport
 }
 
 func (s *Service) cacheReport(snapshot *Snapshot) {
