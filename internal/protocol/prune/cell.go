@@ -35,6 +35,8 @@ type cellState struct {
 	isSmall bool
 	// foundAt is when the scheduler found the cell with its present group.
 	foundAt sched.Instant
+	// entrants are the members that entered the group then. A returning node is in every cell with surplus, and so has the longest queue.
+	entrants []placement.Position
 
 	// survey is set from the end of a survey until the scheduler acts on it. The next one starts no earlier than surveyAt.
 	survey      *survey

@@ -27,8 +27,10 @@ const (
 	maxAuditsPerCell = 4
 	// Up to maxSmallAuditBytes, a survey costs more than it saves, so a cell starts without one until an audit fails. See journal/decisions/small-audits.md.
 	maxSmallAuditBytes = qos.TurnBytes
-	// From maxUnsurveyedRoundTrip on, disks and links limit pruning instead of the CPU, and a survey keeps challenges away from a returning node.
-	maxUnsurveyedRoundTrip = 10 * time.Millisecond
+	// From minDistantRoundTrip on, the members have disks of their own, and their estimates keep challenges away from the slow ones.
+	// Up to maxUnsteeredBytes, those estimates cost more than the reads. See journal/bugs/k133-failed-audits.md.
+	minDistantRoundTrip = 10 * time.Millisecond
+	maxUnsteeredBytes   = 2 * seekBytes
 	// minQueueTime is the work, beyond one batch and two round trips, that a cell's audits keep queued.
 	minQueueTime = 50 * time.Millisecond
 	// minSurveyInterval is the least time between two surveys of a cell that start no audit.
@@ -98,8 +100,8 @@ func (s *scheduler) run() {
 		} else if !s.isHeld() {
 			isBetweenAudits := len(s.cells) > 0 && s.runningCount == 0 && s.service.Client.Retries.GetDelay(now) == 0
 			if view != s.scannedView || isBetweenAudits || now.Sub(s.scannedAt) >= idleScanInterval {
-				s.scannedView, s.scannedAt = view, now
 				s.findCells(view)
+				s.scannedView, s.scannedAt = view, now
 				s.lateMembers.removeExpired(now)
 			}
 			timeout = min(s.startAudits(view), s.awaitProvers(view))
@@ -159,6 +161,9 @@ func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cel
 	state := &cellState{cell: cell, groupID: cell.Group.ComputeID(), remainder: record.RangeSet{cell.Range}, halvingCount: firstHalvingCount}
 	state.backoff = sched.Backoff{First: firstBackoff, Max: max(s.service.Network.Scale(15*time.Second), 250*time.Millisecond)}
 	state.foundAt = s.service.Runtime.Now()
+	if s.scannedView != nil {
+		state.entrants = slices.DeleteFunc(slices.Clone(cell.Group), s.scannedView.Ring.FindGroup(cell.Range.First).Contains)
+	}
 	if isAboutToChange {
 		state.retryAt = s.service.Runtime.Now().Add(max(s.service.Network.Scale(settleDelay), minSettleDelay))
 	}
@@ -231,7 +236,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	}
 	// An overload lengthens the round trip too, but then a survey does not help.
 	isOverloaded := service.Client.IsOverloaded()
-	isDistant := service.Client.GetBaseRoundTrip() >= maxUnsurveyedRoundTrip && !isOverloaded
+	isDistant := service.Client.GetBaseRoundTrip() >= minDistantRoundTrip && !isOverloaded
 	smallAuditDelay := s.viewChanges.getDelay(state.foundAt, now)
 	if isOverloaded && !s.window.hasRoom(now, 0) || !s.window.hasRoom(now, service.computeWindowBytes()) {
 		smallAuditDelay = min(idleScanInterval, s.window.lifetime)
@@ -258,10 +263,14 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 		}
 	case smallAuditDelay > 0:
 		return smallAuditDelay
-	case isDistant || roundTimeout < service.getMaxQueueDelay(): // With slow syncs, the audit may be unable to finish.
+	case isDistant && byteCount > maxUnsteeredBytes || roundTimeout < service.getMaxQueueDelay(): // With slow syncs, the audit may be unable to finish.
 		s.startSurvey(state, surveyed, keys, byteCount)
 	default:
-		s.lateMembers.rankProvers(now, surveyed, state.groupID)
+		var entrants []placement.Position
+		if service.Client.GetBaseRoundTrip() >= minDistantRoundTrip {
+			entrants = state.entrants
+		}
+		s.lateMembers.rankProvers(now, surveyed, state.groupID, entrants)
 		surveyed.isSkipped, surveyed.roundTrip = true, service.Client.GetBaseRoundTrip()
 		state.reason, state.blockers = "", nil
 		s.startAudit(state, surveyed)

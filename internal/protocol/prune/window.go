@@ -112,12 +112,14 @@ func (l lateMembers) removeExpired(now sched.Instant) {
 	maps.DeleteFunc(l, func(_ placement.Position, expiresAt sched.Instant) bool { return now >= expiresAt })
 }
 
-// rankProvers orders the members of target. Unless one was late, every pruner of the group leaves out the same.
-func (l lateMembers) rankProvers(now sched.Instant, target *survey, group placement.GroupID) {
+// rankProvers orders the members of target. The last is a late one, otherwise one of entrants, and otherwise the same for every pruner of the group.
+func (l lateMembers) rankProvers(now sched.Instant, target *survey, group placement.GroupID, entrants []placement.Position) {
 	offset := int(binary.BigEndian.Uint16(group[:]))
 	for index, current := range target.provers {
 		current.rank = (offset + index) % len(target.provers)
 		if now < l[current.member.Position()] {
+			current.rank += 2 * len(target.provers)
+		} else if slices.Contains(entrants, current.member.Position()) {
 			current.rank += len(target.provers)
 		}
 	}
