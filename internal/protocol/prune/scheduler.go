@@ -185,6 +185,9 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 		}
 	}
 	now := s.service.Runtime.Now()
+	if len(candidates) > 0 {
+		s.window.resetIfIdle(now, s.service.computeFirstWindowBytes())
+	}
 	for skippedCount := 0; skippedCount < len(candidates) && s.countSurveyed() < maxAuditCount; s.nextIndex++ {
 		if delay := s.startBatch(view, candidates[s.nextIndex%len(candidates)], now); delay > 0 {
 			skippedCount, timeout = skippedCount+1, min(timeout, delay)
@@ -454,7 +457,7 @@ func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditR
 		if s.unsurveyedCount--; s.unsurveyedCount <= minWindowCount { // The last ones may be waiting for stalled members.
 			s.service.Store.ResumeHoles()
 		}
-		s.window.removeAudit(finished)
+		s.window.removeAudit(finished, s.service.Runtime.Now(), result.deletedCount > 0)
 		s.lateMembers.addResults(s.service.Runtime.Now(), result.provers)
 	}
 	switch now := s.service.Runtime.Now(); {

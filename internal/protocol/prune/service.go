@@ -157,7 +157,7 @@ func (s *Service) getAwaitTimeout() time.Duration {
 func (s *Service) Start() {
 	scheduler := &scheduler{
 		service: s, signal: s.Membership.Subscribe(), events: sched.NewQueue[func()](s.Runtime), lateMembers: lateMembers{},
-		window: auditWindow{lifetime: s.getBatchTime()},
+		window: auditWindow{lifetime: 2 * s.getBatchTime()},
 	}
 	s.Runtime.Go(scheduler.run)
 }

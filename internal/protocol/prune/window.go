@@ -17,6 +17,10 @@ const (
 	minChargedRecordBytes = 1 << 10
 	// Up to minWindowCount audits run whatever their size, and no more during an overload.
 	minWindowCount = 2
+	// From maxPromptRoundTrip on, queues included, a window starts at 1/firstWindowDivisor of its size.
+	maxPromptRoundTrip = 50 * time.Millisecond
+	firstWindowDivisor = 6
+	idleWindowFactor   = 4
 	// quietTime, less two round trips, without a change of view ends a burst of changes.
 	quietTime = 150 * time.Millisecond
 	// A member that was late is left out for lateMemberLifetime. It gets no challenge that would show its recovery.
@@ -56,10 +60,23 @@ func (b *changeBurst) getDelay(foundAt, now sched.Instant) time.Duration {
 
 // auditWindow bounds the running audits without a survey by the work that they give a disk. It is wide, so that all
 // pruners of a cell challenge it at the same time and one read serves them. See journal/decisions/grouped-audits.md.
+//
+// The node's own read speed says little about members that are short of processors, so the audits' durations narrow the window.
 type auditWindow struct {
 	// lifetime is how long an audit counts, so that members that never finish a proof cannot hold up the other cells.
 	lifetime time.Duration
 	running  []windowEntry // oldest first
+	// limitBytes falls by each audit that outlasts lifetime, and rises by each that succeeds in half of that.
+	limitBytes int
+	// usedAt is when an audit last started or ended, or zero.
+	usedAt sched.Instant
+}
+
+// resetIfIdle sets limitBytes, unless the window has been used within idleWindowFactor lifetimes before now.
+func (w *auditWindow) resetIfIdle(now sched.Instant, limitBytes int) {
+	if w.usedAt == 0 || now.Sub(w.usedAt) > idleWindowFactor*w.lifetime {
+		w.running, w.limitBytes = nil, limitBytes
+	}
 }
 
 type windowEntry struct {
@@ -71,22 +88,34 @@ type windowEntry struct {
 // hasRoom reports whether another audit may start at now, if the running ones may have maxBytes.
 func (w *auditWindow) hasRoom(now sched.Instant, maxBytes int) bool {
 	for len(w.running) > 0 && now.Sub(w.running[0].startedAt) >= w.lifetime {
-		w.running = w.running[1:]
+		w.running, w.limitBytes = w.running[1:], max(w.limitBytes-w.running[0].byteCount, minWindowCount*seekBytes)
 	}
-	byteCount := 0
-	for _, entry := range w.running {
-		byteCount += entry.byteCount
-	}
-	return len(w.running) < minWindowCount || byteCount < maxBytes
+	return len(w.running) < minWindowCount || w.countBytes() < min(maxBytes, w.limitBytes)
 }
 
 func (w *auditWindow) addAudit(started *audit, now sched.Instant) {
 	byteCount := seekBytes + max(record.SumSizes(started.entries), len(started.entries)*minChargedRecordBytes)
-	w.running = append(w.running, windowEntry{started, byteCount, now})
+	w.running, w.usedAt = append(w.running, windowEntry{started, byteCount, now}), now
 }
 
-func (w *auditWindow) removeAudit(finished *audit) {
-	w.running = slices.DeleteFunc(w.running, func(entry windowEntry) bool { return entry.audit == finished })
+func (w *auditWindow) removeAudit(finished *audit, now sched.Instant, hasSucceeded bool) {
+	w.usedAt = now
+	index := slices.IndexFunc(w.running, func(entry windowEntry) bool { return entry.audit == finished })
+	if index < 0 {
+		return
+	}
+	// A window that is mostly empty shows nothing about a wider one.
+	if entry := w.running[index]; hasSucceeded && now.Sub(entry.startedAt) < w.lifetime/2 && w.limitBytes < 4*w.countBytes() {
+		w.limitBytes = min(w.limitBytes+entry.byteCount, maxChallengeBytes)
+	}
+	w.running = slices.Delete(w.running, index, index+1)
+}
+
+func (w *auditWindow) countBytes() (byteCount int) {
+	for _, entry := range w.running {
+		byteCount += entry.byteCount
+	}
+	return byteCount
 }
 
 // computeWindowBytes returns the size of the window. If the members are as fast as this node and have windows as full,
@@ -94,6 +123,15 @@ func (w *auditWindow) removeAudit(finished *audit) {
 func (s *Service) computeWindowBytes() int {
 	readTime := s.getMaxQueueDelay() / 2 / quorum.GroupSize
 	return int(min(float64(s.queue.getStatus(readRequest{}).BytesPerSecond)*readTime.Seconds(), maxChallengeBytes))
+}
+
+// computeFirstWindowBytes returns the limit of a window that has no durations yet. All pruners start at once, before any can see a late audit.
+// Only among prompt peers do their challenges arrive together, so only there does a full window save reads.
+func (s *Service) computeFirstWindowBytes() int {
+	if s.Client.GetRoundTrip() < maxPromptRoundTrip {
+		return maxChallengeBytes
+	}
+	return s.computeWindowBytes() / firstWindowDivisor
 }
 
 // lateMembers has the time until which each member is left out of audits without a survey, where the others suffice.
