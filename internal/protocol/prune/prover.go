@@ -2,6 +2,7 @@ package prune
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/batchhash"
@@ -12,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
@@ -31,6 +33,7 @@ type acceptedChallenge struct {
 
 // HandleChallenges answers the items of wire.MethodChallenge. They are queued together, and share one disk check.
 func (s *Service) HandleChallenges(sender *identity.Member, challenges []wire.Challenge) []transport.Message {
+	s.awaitGroups(challenges)
 	var checkpoints []proof.NotaryCheckpoint
 	if s.ListNotaryCheckpoints != nil { // They must precede the view in which the groups are checked.
 		checkpoints = s.ListNotaryCheckpoints()
@@ -64,6 +67,29 @@ func (s *Service) HandleChallenges(sender *identity.Member, challenges []wire.Ch
 		}
 	}
 	return replies
+}
+
+// awaitGroups returns once the view has the groups of the challenges without a survey, or after getMaxViewDelay. It takes that wait
+// from their timeouts. A displaced member learns of its successor first, and a refusal would cost an exchange of tables and a further challenge.
+func (s *Service) awaitGroups(challenges []wire.Challenge) {
+	isUnmatched := func(challenge wire.Challenge) bool {
+		if !challenge.IsUnsurveyed || len(challenge.Keys) == 0 {
+			return false
+		}
+		_, isSameGroup := s.Membership.GetLocalState().MatchGroup(record.Span(challenge.Keys...), challenge.Group)
+		return !isSameGroup
+	}
+	startedAt, delays := s.Runtime.Now(), sched.Backoff{First: firstBackoff, Max: s.getMaxViewDelay() / 4}
+	for remaining := s.getMaxViewDelay(); remaining > 0 && slices.ContainsFunc(challenges, isUnmatched); {
+		sched.Sleep(s.Runtime, min(delays.NextDelay(), remaining))
+		remaining = s.getMaxViewDelay() - s.Runtime.Now().Sub(startedAt)
+	}
+	elapsed := s.Runtime.Now().Sub(startedAt)
+	for index, challenge := range challenges {
+		if challenge.Timeout > 0 {
+			challenges[index].Timeout = max(challenge.Timeout-elapsed, 1)
+		}
+	}
 }
 
 // acceptChallenge returns wire.StatusOK once it has queued challenge, whose job the caller must then run.

@@ -136,6 +136,9 @@ func (s *Service) getAssumedBatchBytes() int {
 	return min(int(assumedBytesPerSecond*s.getBatchTime().Seconds()), maxChallengeBytes)
 }
 
+// getMaxViewDelay returns how long a challenge waits for the change of view that its pruner has seen.
+func (s *Service) getMaxViewDelay() time.Duration { return min(s.getBatchTime(), time.Second) }
+
 // getMaxCommitDelay returns how long the proofs of a small audit wait for those of others.
 func (s *Service) getMaxCommitDelay() time.Duration { return s.Network.ProofLifetime() / 128 }
 
