@@ -59,6 +59,12 @@ type auditResult struct {
 	provers []*prover
 }
 
+// lacksProvers reports that too many members have refused or were silent, and that nothing shows a missing or bad copy.
+func (r *auditResult) lacksProvers() bool {
+	return r.isGroupFailed && len(r.blockers) > quorum.GroupSize-quorum.Proof &&
+		!slices.ContainsFunc(r.provers, func(p *prover) bool { return p.isIncomplete })
+}
+
 func selectItems[Item any](items []Item, isSelected func(index int) bool) []Item {
 	selected := make([]Item, 0, len(items))
 	for index, item := range items {
@@ -174,7 +180,7 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 
 // runRound collects the proofs of r. Those of a small audit then wait briefly for others.
 func (s *Service) runRound(r *round, local readRequest) {
-	if r.isUnsurveyed {
+	if r.isUnsteered {
 		s.barrier.beginRound()
 		defer func() { s.barrier.endRound(s.Runtime, s.computeCommitDelay(r)) }()
 	}

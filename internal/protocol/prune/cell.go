@@ -1,6 +1,8 @@
 package prune
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -106,10 +108,22 @@ func (c *cellState) waitForCapacity(now sched.Instant) {
 
 // waitForQuorum starts a wait until enough of blockers, the members that cannot give proofs, are available.
 func (c *cellState) waitForQuorum(now sched.Instant) {
-	c.wait = cellWait{requiredCount: len(c.blockers) - (quorum.GroupSize - quorum.Proof), deadline: now.Add(waitFactor * c.backoff.Max)}
+	previous := c.wait
+	c.wait = cellWait{requiredCount: len(c.blockers) - (quorum.GroupSize - quorum.Proof), deadline: now.Add(waitFactor * c.backoff.Max), isTrusted: true}
 	for _, blocker := range c.blockers {
 		c.wait.provers = append(c.wait.provers, &awaitedProver{position: blocker.Position})
+		if slices.ContainsFunc(previous.provers, func(awaited *awaitedProver) bool { return awaited.isReady && awaited.position == blocker.Position }) {
+			c.wait.isTrusted = false
+		}
 	}
+}
+
+// applyRefusals takes the result of an audit of keys that had no survey, and lacked provers. That audit stands for the survey:
+// the cell waits for the members, and then needs neither a backoff nor an inventory.
+func (c *cellState) applyRefusals(now sched.Instant, keys record.Range, result auditResult) {
+	c.reason, c.blockers, c.unavailableSince = result.reason, result.blockers, cmp.Or(c.unavailableSince, now)
+	c.remainder = c.remainder.Add(keys).Intersect(record.RangeSet{c.cell.Range})
+	c.waitForQuorum(now)
 }
 
 func (c *cellState) applyResult(runtime sched.Runtime, result auditResult) {

@@ -44,12 +44,13 @@ func requireValue[Value any](value Value, err error) Value {
 	return value
 }
 
-// modeledStore is a store whose records take the time of modeledRecordSize bytes to read, one at a time.
+// modeledStore is a store whose records take the time of recordSize bytes to read, one at a time.
 type modeledStore struct {
 	*store.Store
 	runtime        sched.Runtime
 	device         sched.Mutex
 	bytesPerSecond float64
+	recordSize     int
 	readCount      int
 	syncLatency    time.Duration
 }
@@ -62,14 +63,14 @@ func (s *modeledStore) GetSyncLatency() time.Duration { return s.syncLatency }
 func (s *modeledStore) AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry {
 	entries := s.Store.AppendEntries(destination, bounds, limit)
 	for index := range entries {
-		entries[index].Size = modeledRecordSize
+		entries[index].Size = uint32(s.recordSize)
 	}
 	return entries
 }
 
 func (s *modeledStore) CountRange(bounds record.Range) (count, bytes int64) {
 	count, _ = s.Store.CountRange(bounds)
-	return count, count * modeledRecordSize
+	return count, count * int64(s.recordSize)
 }
 
 func (s *modeledStore) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
@@ -79,7 +80,7 @@ func (s *modeledStore) ReadChunks(keys []record.Key, visit func(indexes []int, c
 			continue
 		}
 		s.device.Lock()
-		sched.Sleep(s.runtime, computeReadTime(modeledRecordSize, uint64(s.bytesPerSecond)))
+		sched.Sleep(s.runtime, computeReadTime(s.recordSize, uint64(s.bytesPerSecond)))
 		s.device.Unlock()
 		if s.readCount++; !visit([]int{index}, [][]byte{data}) {
 			return
@@ -204,7 +205,7 @@ func (n *testNode) start(runtime sched.Runtime, link transport.Transport, networ
 		IsDiskFailed: func() bool { return false },
 	}))
 	opened := requireValue(store.Open(runtime, fs, account, store.Options{}))
-	n.disk = &modeledStore{Store: opened, runtime: runtime, device: sched.NewMutex(runtime), bytesPerSecond: diskBytesPerSecond}
+	n.disk = &modeledStore{Store: opened, runtime: runtime, device: sched.NewMutex(runtime), bytesPerSecond: diskBytesPerSecond, recordSize: modeledRecordSize}
 	n.Service = New(Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: network, Key: key, Client: client, Membership: members, Store: n.disk, Account: account,
 		Log:      requireValue(prunelog.Open(runtime, fs, account, network.Authority, key, certificate)),

@@ -107,6 +107,8 @@ func (p *prover) isCounted() bool {
 	return !p.isIncomplete && (p.state == stateReplied || p.state == stateChallenged && !p.isStalled)
 }
 
+func (p *prover) hasAnswered() bool { return p.state == stateReplied || p.state == stateFailed }
+
 func countProvers(provers []*prover, isSelected func(*prover) bool) int {
 	return len(selectProvers(provers, isSelected))
 }

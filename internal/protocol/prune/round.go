@@ -1,6 +1,7 @@
 package prune
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
@@ -44,14 +46,16 @@ type round struct {
 	margin              time.Duration
 	// lastActiveAt is the last time at which a responsive member was still working on the challenge.
 	lastActiveAt sched.Instant
-	// A round without a survey has no estimates. From hedgeAt, unless it is zero, it takes its last member for late.
+	// An unsteered round asks for no estimates. From hedgeAt, unless it is zero, it takes its last member for late.
 	hedgeAt sched.Instant
+	// From pingAt, unless it is zero, it pings the members that have not answered.
+	pingAt sched.Instant
 
 	// digests and verifier are nil until the pruner has read its own copies.
 	digests                             []proof.Digest
 	verifier                            *proof.Verifier
 	isLocalCopyDamaged, hasInvalidProof bool
-	isUnsurveyed                        bool
+	isUnsurveyed, isUnsteered           bool
 }
 
 // newRound prepares the challenge of keys, which must be ascending, have byteCount bytes, and belong to the group of surveyed.
@@ -61,7 +65,7 @@ func (s *Service) newRound(surveyed *survey, nonce proof.Nonce, keys []record.Ke
 		service:         s,
 		challenge:       proof.Challenge{Network: s.Network.Authority, Pruner: surveyed.self, Group: surveyed.group, Nonce: nonce, Keys: keys},
 		query:           wire.QueryProver{Group: surveyed.group.ComputeID(), Range: record.Span(keys...), Bytes: uint32(byteCount), Nonce: nonce},
-		challengedCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.isSkipped,
+		challengedCount: quorum.Proof, events: sched.NewQueue[func()](s.Runtime), isUnsurveyed: surveyed.isSkipped, isUnsteered: surveyed.isUnsteered,
 		startedAt: now, deadline: now.Add(timeout), margin: margin, lastActiveAt: now,
 	}
 	for _, known := range surveyed.provers {
@@ -80,7 +84,7 @@ func (r *round) collectProofs() {
 		now := r.service.Runtime.Now()
 		for _, current := range r.provers {
 			if current.state == stateSpare || current.state == stateChallenged {
-				current.isStalled = r.service.isStalled(current.member)
+				current.isStalled = r.checkStall(current, now)
 			}
 		}
 		if r.isProved() || r.isLocalCopyDamaged || now >= r.deadline {
@@ -98,11 +102,23 @@ func (r *round) collectProofs() {
 	r.withdrawChallenges()
 }
 
+// checkStall reports whether target has stalled. An unsteered round sends no query that would show that, so it pings
+// the members that are silent long after most others have answered.
+func (r *round) checkStall(target *prover, now sched.Instant) bool {
+	if !r.isUnsteered || target.state != stateChallenged || countProvers(r.provers, (*prover).hasAnswered) < quorum.Majority(quorum.GroupSize)-1 {
+		return r.service.isStalled(target.member)
+	}
+	if r.pingAt = cmp.Or(r.pingAt, now.Add(now.Sub(r.startedAt)+r.margin)); now < r.pingAt {
+		return r.service.isStalled(target.member)
+	}
+	return r.service.Client.CheckHealth(target.member, transport.ClassAudit, target.challengedAt).IsStalled
+}
+
 // hedgeLastChallenge adds the spare member once the last proof of a quorum takes far longer than the others.
 func (r *round) hedgeLastChallenge(now sched.Instant) {
 	replyCount := countProvers(r.provers, func(p *prover) bool { return p.state == stateReplied })
 	switch {
-	case !r.isUnsurveyed || replyCount < quorum.Proof-1:
+	case !r.isUnsteered || replyCount < quorum.Proof-1:
 	case r.hedgeAt == 0:
 		r.hedgeAt = now.Add(now.Sub(r.startedAt)/2 + r.margin)
 	case now >= r.hedgeAt && replyCount < quorum.Proof:
@@ -205,7 +221,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 	target.challengedAt, target.finishAt, target.dueAt, target.movableUntil = now, now.Add(estimate), now.Add(2*(estimate+r.margin)), 0
 	target.queryAt, target.maxFinishAt, target.maxIdleAt, target.awaitedStart = 0, 0, 0, 0
 	switch {
-	case r.isUnsurveyed: // Its reads take less than a query.
+	case r.isUnsteered: // Its reads take less than a query.
 	case maxDelay > 0:
 		target.queryAt = now.Add(confirmationDelay)
 	default:
@@ -297,7 +313,7 @@ func (r *round) queryLateProvers(now sched.Instant) sched.Instant {
 		}
 	}
 	for _, spare := range r.provers {
-		if !r.isUnsurveyed && spare.state == stateSpare && !spare.isStalled && now >= spare.queryAt {
+		if !r.isUnsteered && spare.state == stateSpare && !spare.isStalled && now >= spare.queryAt {
 			r.awaitSpare(spare, pending, now)
 		}
 	}

@@ -64,8 +64,8 @@ type scheduler struct {
 
 	cells     []*cellState // ascending by range
 	nextIndex int
-	// runningCount includes the unsurveyedCount audits that the window bounds.
-	runningCount, unsurveyedCount int
+	// runningCount includes the unsteeredCount audits that the window bounds.
+	runningCount, unsteeredCount int
 	// While audits run, the cells are listed only for a new view and once per idleScanInterval. A listing per audit would be quadratic.
 	scannedView *membership.View
 	scannedAt   sched.Instant
@@ -178,15 +178,17 @@ func (s *scheduler) newCellState(cell placement.Cell, isAboutToChange bool) *cel
 // startAudits returns the time after which a cell may be ready again.
 func (s *scheduler) startAudits(view *membership.View) time.Duration {
 	candidates, timeout := s.cells, idleScanInterval
-	for _, state := range candidates {
-		if surveyed := state.survey; surveyed != nil {
-			state.survey = nil
-			s.applySurvey(state, surveyed)
-		}
-	}
 	now := s.service.Runtime.Now()
 	if len(candidates) > 0 {
 		s.window.resetIfIdle(now, s.service.computeFirstWindowBytes())
+	}
+	for _, state := range candidates {
+		surveyed := state.survey
+		if surveyed == nil || surveyed.isUnsteered && len(surveyed.listAvailable()) >= quorum.Proof && !s.hasWindowRoom(now) {
+			continue
+		}
+		state.survey = nil
+		s.applySurvey(state, surveyed)
 	}
 	for skippedCount := 0; skippedCount < len(candidates) && s.countSurveyed() < maxAuditCount; s.nextIndex++ {
 		if delay := s.startBatch(view, candidates[s.nextIndex%len(candidates)], now); delay > 0 {
@@ -198,7 +200,11 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 	return timeout
 }
 
-func (s *scheduler) countSurveyed() int { return s.runningCount - s.unsurveyedCount }
+func (s *scheduler) countSurveyed() int { return s.runningCount - s.unsteeredCount }
+
+func (s *scheduler) hasWindowRoom(now sched.Instant) bool {
+	return s.window.hasRoom(now, 0) || !s.service.Client.IsOverloaded() && s.window.hasRoom(now, s.service.computeWindowBytes())
+}
 
 // startTask runs task concurrently, and then the function that it returns in the scheduler's task.
 func (s *scheduler) startTask(task func() (apply func())) {
@@ -217,7 +223,7 @@ func (s *scheduler) startTask(task func() (apply func())) {
 func (s *scheduler) startBatch(view *membership.View, state *cellState, now sched.Instant) time.Duration {
 	service := s.service
 	mayOverlap := state.runningCount < maxAuditsPerCell && s.countSurveyed() < maxOverlappedAuditCount && state.failureCount == 0 && len(state.remainder) > 0
-	if state.isSurveying || state.runningCount > 0 && !mayOverlap {
+	if state.isSurveying || state.survey != nil || state.runningCount > 0 && !mayOverlap {
 		return idleScanInterval
 	}
 	if len(state.remainder) == 0 {
@@ -229,7 +235,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	if state.wait.listPending(now) != nil {
 		return state.wait.deadline.Sub(now)
 	}
-	if delay := service.Client.Retries.GetDelay(now); delay > 0 && state.isFailing() {
+	if delay := service.Client.Retries.GetDelay(now); delay > 0 && state.isFailing() && !state.wait.isFulfilled() {
 		return delay
 	}
 	roundTimeout := service.getRoundTimeout()
@@ -238,10 +244,9 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 		return service.Network.ProofLifetime()
 	}
 	// An overload lengthens the round trip too, but then a survey does not help.
-	isOverloaded := service.Client.IsOverloaded()
-	isDistant := service.Client.GetBaseRoundTrip() >= minDistantRoundTrip && !isOverloaded
+	isDistant := service.Client.GetBaseRoundTrip() >= minDistantRoundTrip && !service.Client.IsOverloaded()
 	smallAuditDelay := s.viewChanges.getDelay(state.foundAt, now)
-	if isOverloaded && !s.window.hasRoom(now, 0) || !s.window.hasRoom(now, service.computeWindowBytes()) {
+	if !s.hasWindowRoom(now) {
 		smallAuditDelay = min(idleScanInterval, s.window.lifetime)
 	}
 	if state.isSmall && smallAuditDelay > 0 {
@@ -258,6 +263,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 		return idleScanInterval // An audit from before a change of view covers the rest. Its result wakes the scheduler.
 	}
 	surveyed := newSurvey(view, state.cell.Group)
+	surveyed.isUnsteered = byteCount <= maxUnsteeredBytes && !state.needsInventory
 	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked(); {
 	case !state.isSmall:
 		s.startSurvey(state, surveyed, keys, byteCount)
@@ -274,7 +280,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 			entrants = state.entrants
 		}
 		s.lateMembers.rankProvers(now, surveyed, state.groupID, entrants)
-		surveyed.isSkipped, surveyed.roundTrip = true, service.Client.GetBaseRoundTrip()
+		surveyed.isSkipped, surveyed.isUnsteered, surveyed.roundTrip = true, true, service.Client.GetBaseRoundTrip()
 		state.reason, state.blockers = "", nil
 		s.startAudit(state, surveyed)
 	}
@@ -320,7 +326,7 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 	if state.unavailableSince != 0 && !state.needsInventory {
 		service.Client.Retries.RefundCalls(2 * surveyCallCount)
 	}
-	state.unavailableSince = 0
+	state.unavailableSince, state.wait = 0, cellWait{}
 	if now < state.retryAt {
 		return
 	}
@@ -415,8 +421,8 @@ func (s *scheduler) startAudit(state *cellState, surveyed *survey) {
 		survey: surveyed, entries: entries, registration: service.AuditRegistry.register(keys),
 		needsInventory: state.needsInventory, mayPushToFetching: state.failureCount >= fetchingPassCount,
 	}
-	if state.runningCount++; surveyed.isSkipped {
-		if s.unsurveyedCount++; s.unsurveyedCount > minWindowCount {
+	if state.runningCount++; surveyed.isUnsteered {
+		if s.unsteeredCount++; s.unsteeredCount > minWindowCount {
 			service.Store.DeferHoles(service.getBatchTime())
 		}
 		s.window.addAudit(current, service.Runtime.Now())
@@ -453,8 +459,8 @@ func (s *scheduler) checkGroup(view *membership.View, state *cellState) bool {
 }
 
 func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditResult) {
-	if state.runningCount--; finished.survey.isSkipped {
-		if s.unsurveyedCount--; s.unsurveyedCount <= minWindowCount { // The last ones may be waiting for stalled members.
+	if state.runningCount--; finished.survey.isUnsteered {
+		if s.unsteeredCount--; s.unsteeredCount <= minWindowCount { // The last ones may be waiting for stalled members.
 			s.service.Store.ResumeHoles()
 		}
 		s.window.removeAudit(finished, s.service.Runtime.Now(), result.deletedCount > 0)
@@ -466,7 +472,11 @@ func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditR
 	case result.deletedCount == 0 && (result.isGroupFailed || result.hasWastedReads):
 		s.service.Client.Retries.ChargeCalls(now, auditCallCount)
 	}
-	state.applyResult(s.service.Runtime, result)
+	if finished.survey.isSkipped && result.lacksProvers() {
+		state.applyRefusals(s.service.Runtime.Now(), record.Span(finished.registration.keys...), result)
+	} else {
+		state.applyResult(s.service.Runtime, result)
+	}
 	if count, _ := s.service.Store.CountRange(state.cell.Range); count == 0 {
 		s.cells = slices.DeleteFunc(s.cells, func(other *cellState) bool { return other == state })
 	}

@@ -90,7 +90,7 @@ func TestAuditWindow(t *testing.T) {
 		{"overload", []record.Entry{{Size: 1}}, 0, minWindowCount},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			window, now := auditWindow{lifetime: time.Second}, sched.Instant(1)
+			window, now := auditWindow{lifetime: time.Second, limitBytes: maxChallengeBytes}, sched.Instant(1)
 			for window.hasRoom(now, testCase.maxBytes) {
 				window.addAudit(&audit{entries: testCase.entries}, now)
 			}

@@ -30,6 +30,8 @@ type survey struct {
 	roundTrip time.Duration
 	// isSkipped reports that the members were not asked, and so have no status.
 	isSkipped bool
+	// isUnsteered reports a batch that is too small to be worth further estimates. It is true if isSkipped is.
+	isUnsteered bool
 }
 
 // newSurvey returns a survey in which no member has answered.

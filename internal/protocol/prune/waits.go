@@ -38,6 +38,14 @@ type cellWait struct {
 	provers       []*awaitedProver
 	requiredCount int
 	deadline      sched.Instant
+	// isTrusted is false if one of provers has been unavailable just after it had reported that it was ready.
+	isTrusted bool
+}
+
+// isFulfilled reports that the cause of the wait is gone, so that the next attempt is no retry.
+func (w *cellWait) isFulfilled() bool {
+	readyCount := len(selectItems(w.provers, func(index int) bool { return w.provers[index].isReady }))
+	return w.isTrusted && readyCount >= max(w.requiredCount, 1)
 }
 
 // listPending returns the members that are not ready, or nil if the wait has ended at now.

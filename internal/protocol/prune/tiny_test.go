@@ -1,0 +1,148 @@
+package prune
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
+)
+
+const tinyRecordSize = 100_000
+
+// startTinyNetwork returns a group and its pruner on distant links, with recordCount surplus records of tinyRecordSize.
+func startTinyNetwork(t *testing.T, ringCount, recordCount int) (n *testNetwork, pruner *testNode) {
+	n = startTestNetwork(t, 1, quorum.GroupSize+1, ringCount)
+	for _, node := range n.nodes {
+		node.disk.recordSize, node.sizeMultiplier = tinyRecordSize, tinyRecordSize/8
+	}
+	n.addCellSurplus(recordCount)
+	return n, n.nodes[quorum.GroupSize]
+}
+
+func (n *testNetwork) delayChallenges(delay time.Duration) {
+	for _, node := range n.nodes {
+		node.intercept = func(request transport.Message) (transport.Message, bool) {
+			if wire.Method(request.Kind) == wire.MethodChallenge {
+				sched.Sleep(node.Runtime, delay)
+			}
+			return transport.Message{}, false
+		}
+	}
+}
+
+func TestTinyAuditCostsOnlyItsChallenges(t *testing.T) {
+	n, pruner := startTinyNetwork(t, 1, 4)
+	n.delayChallenges(2 * time.Second)
+	pruner.Start()
+	n.waitForSurplus(0, 3*time.Second)
+	if challengeCount, queryCount := n.countCalls("challenge"), n.countCalls("query_prover"); challengeCount != quorum.Proof || queryCount != 0 {
+		t.Errorf("the audit sent %d challenges and %d queries, expected %d and 0", challengeCount, queryCount, quorum.Proof)
+	}
+}
+
+func TestPausedProverFailsNoTinyAudit(t *testing.T) {
+	for index := range quorum.GroupSize {
+		n, pruner := startTinyNetwork(t, 1, 4)
+		n.nodes[index].process.Pause()
+		pruner.Start()
+		n.waitForSurplus(0, time.Second)
+		if failedCount := pruner.failedAuditCount.Load(); failedCount != 0 || n.countReads() != 4*quorum.GroupSize {
+			t.Errorf("with member %d paused, %d audits failed after %d reads, expected 0 and %d", index, failedCount, n.countReads(), 4*quorum.GroupSize)
+		}
+	}
+}
+
+func TestTinyCellIsPrunedOnceASixthProverIsReady(t *testing.T) {
+	for name, testCase := range map[string]struct{ block, unblock func(*testNode) }{
+		"paused":      {func(node *testNode) { node.process.Pause() }, func(node *testNode) { node.process.Resume() }},
+		"catching up": {func(node *testNode) { node.Membership.ReportLostRecords(record.RangeSet{record.FullRange}) }, (*testNode).finishCatchUp},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, pruner := startTinyNetwork(t, 1, 4)
+			testCase.block(n.nodes[0])
+			testCase.block(n.nodes[1])
+			pruner.Start()
+			n.scheduler.RunFor(3 * time.Second)
+			if len(pruner.blockedCells) != 1 || len(pruner.blockedCells[0].Members) != 2 {
+				t.Fatalf("blockedCells = %+v, expected one with 2 members", pruner.blockedCells)
+			}
+			n.scheduler.RunFor(10 * time.Second)
+			pruner.process.Go(func() { pruner.Client.Retries.ChargeCalls(pruner.Runtime.Now(), 1000) })
+			testCase.unblock(n.nodes[0])
+			// The member's reply takes half a round trip, and the survey and the challenge one each.
+			n.waitForSurplus(0, 3*roundTrip)
+		})
+	}
+}
+
+func TestChallengeWaitsForTheProversView(t *testing.T) {
+	for _, hasLeave := range []bool{true, false} {
+		n, pruner := startTinyNetwork(t, 1, 1)
+		prover, leaver, self := n.nodes[0], n.nodes[1], pruner.Membership.GetLocalState().Self
+		keys, _ := record.TakeBatch(pruner.Store.AppendEntries(nil, record.FullRange, 1), maxChallengeBytes)
+		var nextGroup placement.Group
+		for _, holder := range n.listHolders(keys[0]) {
+			if holder != leaver {
+				nextGroup = append(nextGroup, holder.position)
+			}
+		}
+		slices.SortFunc(nextGroup, placement.Position.Compare)
+		challenges, status := []wire.Challenge{{Group: nextGroup.ComputeID(), Keys: keys, IsUnsurveyed: true}}, wire.StatusNoReply
+		prover.process.Go(func() { status = wire.Status(prover.HandleChallenges(self, challenges)[0].Kind) })
+		n.scheduler.RunFor(roundTrip)
+		expectedStatus := wire.StatusViewMismatch
+		if hasLeave {
+			expectedStatus = wire.StatusOK
+			leaver.process.Go(func() {
+				requireValue(0, leaver.Membership.ApplyEvent(leaver.Membership.GetLocalState().Self, lifecycle.EventLeave))
+			})
+		}
+		if n.scheduler.RunFor(2 * prover.getMaxViewDelay()); status != expectedStatus {
+			t.Errorf("with hasLeave = %t, status = %v, expected %v", hasLeave, status, expectedStatus)
+		}
+	}
+}
+
+func TestAuditsOfStarvedMembersDoNotExpire(t *testing.T) {
+	const challengeTime = 200 * time.Millisecond
+	n, pruner := startTinyNetwork(t, 64, 300)
+	processor := sched.NewMutex(pruner.Runtime) // All members share it.
+	for _, node := range n.nodes {
+		node.intercept = func(request transport.Message) (transport.Message, bool) {
+			for range listItems[wire.Challenge](request, wire.MethodChallenge) {
+				processor.Lock()
+				sched.Sleep(node.Runtime, challengeTime)
+				processor.Unlock()
+			}
+			return transport.Message{}, false
+		}
+	}
+	pruner.Start()
+	elapsed := n.waitForSurplus(0, 20*time.Minute)
+	if elapsed < pruner.Network.ProofLifetime() {
+		t.Fatalf("the audits took %v, expected more than a proof lifetime", elapsed)
+	}
+	if failedCount := pruner.failedAuditCount.Load(); failedCount > 0 {
+		t.Errorf("%d of %d audits failed in %v, expected 0", failedCount, pruner.auditCount.Load(), elapsed)
+	}
+}
+
+func TestEntrantIsTheSpareProver(t *testing.T) {
+	n, pruner := startTinyNetwork(t, 1, 0)
+	view := pruner.Membership.GetLocalState().View
+	group := view.Ring.FindGroup(record.Key{})
+	for index := range group {
+		surveyed := newSurvey(view, group)
+		lateMembers{}.rankProvers(1, surveyed, group.ComputeID(), group[index:index+1])
+		if last := slices.MaxFunc(surveyed.provers, func(a, b *prover) int { return a.rank - b.rank }); last != surveyed.provers[index] {
+			n.Errorf("member %d has rank %d, expected the greatest, %d", index, surveyed.provers[index].rank, last.rank)
+		}
+	}
+}
