@@ -2,6 +2,7 @@ package membership
 
 import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
@@ -91,6 +92,7 @@ func assembleService(config Config) *Service {
 		nodeContext: node, state: state, directory: directory, publisher: publisher, gossip: gossip, views: views, merger: merger,
 		revoker: revoker, sealer: sealer,
 		downloadMutex: sched.NewMutex(runtime), exchanges: map[identity.PublicKey][]*exchangeWaiter{},
+		claims: fetchClaims{runtime: runtime, byVersion: map[wire.Version]*fetchClaim{}},
 	}
 	*tombstones = tombstonePuller{
 		nodeContext: node, directory: directory, publisher: publisher, views: views, merger: merger, disputes: disputes,

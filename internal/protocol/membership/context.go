@@ -112,18 +112,27 @@ func drawSample[Element any](runtime sched.Runtime, candidates []Element, count 
 // FetchRecords returns the records that peer has for positions, up to the first failed request. It neither verifies nor stores them.
 func (n *nodeContext) FetchRecords(peer *identity.Member, positions []placement.Position) (members []identity.Member) {
 	for page := range slices.Chunk(positions, membertable.TombstonePageSize) {
-		request := wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Positions: page})
-		known, _ := rpc.Decode[wire.CompareTombstonesReply](n.client.Call(peer, transport.ClassControl, request, controlTimeout))
-		if known == nil || len(known.Versions) != len(page) {
+		versions, ok := n.requestVersions(peer, page)
+		if !ok {
 			break
 		}
-		records, ok := n.requestRecords(peer, known.Versions)
+		records, ok := n.requestRecords(peer, versions)
 		if !ok {
 			break
 		}
 		members = append(members, records...)
 	}
 	return members
+}
+
+// requestVersions returns the version that peer has for each of positions, which are at most membertable.TombstonePageSize, and whether peer has answered.
+func (n *nodeContext) requestVersions(peer *identity.Member, positions []placement.Position) ([]wire.Version, bool) {
+	request := wire.Encode(wire.MethodCompareTombstones, &wire.CompareTombstones{Positions: positions})
+	reply, _ := rpc.Decode[wire.CompareTombstonesReply](n.client.Call(peer, transport.ClassControl, request, controlTimeout))
+	if reply == nil || len(reply.Versions) != len(positions) {
+		return nil, false
+	}
+	return reply.Versions, true
 }
 
 // requestRecords returns the unverified records of peer with versions, which are at most gossipPageSize, and whether peer has answered.

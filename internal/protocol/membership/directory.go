@@ -250,11 +250,11 @@ func (d *memberDirectory) HasIncarnation(position placement.Position, incarnatio
 	return known != nil && known.Incarnation >= incarnation || d.table.IsForgotten(voting.Tenure{Position: position, Incarnation: incarnation})
 }
 
-// findByVersion returns the record or the tombstone with version, or nil.
+// findByVersion returns the record or the tombstone with version, or one that has recently superseded it, or nil.
 func (d *memberDirectory) findByVersion(version wire.Version) *identity.Member {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return cmp.Or(d.table.FindVersion(version), d.table.FindRevokedRecord(version))
+	return cmp.Or(d.table.FindVersion(version), d.table.FindRevokedRecord(version), d.table.FindSuccessor(version))
 }
 
 // ListMembers returns every record, in ascending order of position.

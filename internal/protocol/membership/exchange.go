@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -27,6 +26,7 @@ type tableExchanger struct {
 
 	// downloadMutex keeps exchanges with several peers from fetching the same records.
 	downloadMutex sched.Mutex
+	claims        fetchClaims
 
 	exchangesMutex sync.Mutex // protects exchanges
 	// exchanges has, for each exchange of tables in progress, the tasks that wait for it.
@@ -79,62 +79,6 @@ func (e *tableExchanger) exchangeTables(peer *identity.Member) bool {
 	return isComplete
 }
 
-// exchangeRecords is exchangeTables, and also returns the evictions from peer whose members are still present in the table.
-func (e *tableExchanger) exchangeRecords(peer *identity.Member) (disputed []*identity.Member, isComplete bool) {
-	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: e.directory.getDigests()})
-	difference, _ := rpc.Decode[wire.CompareMembersReply](e.client.Call(peer, transport.ClassControl, request, controlTimeout))
-	if difference == nil || len(difference.Buckets) > wire.BucketCount {
-		return nil, false
-	}
-	unmatched := make(map[wire.Version]bool, len(difference.Versions))
-	for _, version := range difference.Versions {
-		unmatched[version] = true
-	}
-	var offered []identity.Member
-	for _, known := range e.directory.listEntries(difference.Buckets) {
-		if !unmatched[known.Version] {
-			offered = append(offered, *known.Member)
-		}
-		delete(unmatched, known.Version)
-	}
-	// A peer that does not have this node as a member accepts no other record before the node's own.
-	if index := slices.IndexFunc(offered, func(member identity.Member) bool { return member.Position() == e.position }); index > 0 {
-		offered[0], offered[index] = offered[index], offered[0]
-	}
-	requested := slices.Sorted(maps.Keys(unmatched))
-	if len(requested) > gossipPageSize {
-		newer, isDownloaded := e.downloadRecords(peer, requested)
-		if !isDownloaded {
-			return nil, false
-		}
-		isSuperseded := func(member identity.Member) bool {
-			return e.directory.findByVersion(membertable.ComputeRecordID(&member)) == nil
-		}
-		offered, requested = append(slices.DeleteFunc(offered, isSuperseded), newer...), nil
-	}
-	// The second pass sends the tombstones that supersede records received in the first.
-	for range 2 {
-		var corrections []identity.Member
-		for len(offered)+len(requested) > 0 {
-			page := wire.Gossip{Members: offered[:min(len(offered), gossipPageSize)], Requested: requested[:min(len(requested), gossipPageSize)]}
-			offered, requested = offered[len(page.Members):], requested[len(page.Requested):]
-			reply, _ := rpc.Decode[wire.Gossip](e.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, &page), controlTimeout))
-			if reply == nil {
-				return nil, false
-			}
-			newer, _ := e.merger.merge(reply.Members, originPulled, peer)
-			corrections = append(corrections, newer...)
-			for index := range reply.Members {
-				if member := &reply.Members[index]; e.isPendingEviction(member) {
-					disputed = replaceMember(disputed, member)
-				}
-			}
-		}
-		offered = corrections
-	}
-	return disputed, true
-}
-
 // isPendingEviction reports whether member is an eviction that would supersede a present member of the table.
 func (e *tableExchanger) isPendingEviction(member *identity.Member) bool {
 	if len(member.Evictions) == 0 {
@@ -153,7 +97,7 @@ func (e *tableExchanger) handleGossip(senderKey identity.PublicKey, request *wir
 	members, isMember, err := e.merger.mergePushed(senderKey, request.Members)
 	e.revoker.noteHandOverContact(senderKey, request.Members)
 	if isMember {
-		reply.Requested = e.gossip.recent.acceptOffers(request.Offered, e.runtime.Now())
+		reply.Requested = e.acceptOffers(request.Offered)
 	}
 	if request.IsSaveRequired {
 		if err != nil || !e.mayConfirm(senderKey, request.Members) {
@@ -170,13 +114,26 @@ func (e *tableExchanger) handleGossip(senderKey identity.PublicKey, request *wir
 			e.sealer.updatePanels()
 		}
 	}
+	newerCount := len(members)
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
-		if known := e.directory.findByVersion(version); known != nil {
+		// The reply already has the records that supersede pushed ones.
+		if known := e.directory.findByVersion(version); known != nil && !slices.ContainsFunc(members[:newerCount], func(newer identity.Member) bool {
+			return newer.Signature == known.Signature && identity.CompareMembers(&newer, known) == 0
+		}) {
 			members = append(members, *known)
 		}
 	}
 	reply.Members = members
 	return wire.Encode(wire.StatusOK, &reply)
+}
+
+// acceptOffers returns those of offered that the node neither has nor awaits from another peer.
+func (e *tableExchanger) acceptOffers(offered []wire.Version) []wire.Version {
+	if len(offered) == 0 {
+		return nil
+	}
+	missing := slices.DeleteFunc(offered, func(id wire.Version) bool { return e.directory.findByVersion(id) != nil || e.claims.isClaimed(id) })
+	return e.gossip.recent.acceptOffers(missing, e.runtime.Now(), e.gossip.getOfferTimeout())
 }
 
 // mayConfirm reports whether the node may confirm to the peer with senderKey that it has saved pushed.

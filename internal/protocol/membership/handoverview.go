@@ -100,7 +100,7 @@ func (r *revocationHandler) fetchTable(peer *identity.Member) []*identity.Member
 	members := map[placement.Position]*identity.Member{}
 	var missing []wire.Version
 	for _, version := range listing.Versions {
-		if known := r.directory.findByVersion(version); known != nil {
+		if known := r.directory.findByVersion(version); known != nil && membertable.ComputeRecordID(known) == version {
 			members[known.Position()] = known
 		} else {
 			missing = append(missing, version)

@@ -42,16 +42,13 @@ func countReceivedRecords(t *testing.T, missingCount, peerCount int) (receivedCo
 	return receivedCount
 }
 
-func TestKnownBugConcurrentExchangesRepeatRecords(t *testing.T) {
-	const missingCount, peerCount, maxCount = 120, 7, 2 * 120
-	if receivedCount := countReceivedRecords(t, missingCount, 1); receivedCount > maxCount {
-		t.Fatalf("one exchange received %d records, expected at most %d", receivedCount, maxCount)
+func TestConcurrentExchangesFetchEachRecordOnce(t *testing.T) {
+	const missingCount = 120
+	for _, peerCount := range []int{1, 7} {
+		if receivedCount := countReceivedRecords(t, missingCount, peerCount); receivedCount != missingCount {
+			t.Errorf("%d exchanges received %d records, expected %d", peerCount, receivedCount, missingCount)
+		}
 	}
-	var symptom error
-	if receivedCount := countReceivedRecords(t, missingCount, peerCount); receivedCount > maxCount {
-		symptom = fmt.Errorf("%d exchanges received %d records to store %d, expected at most %d", peerCount, receivedCount, missingCount, maxCount)
-	}
-	knownbug.Expect(t, "K130", symptom)
 }
 
 // The counterpart of TestConfirmationsOfSeveralRoundsAddUp for the pings that precede an activation.

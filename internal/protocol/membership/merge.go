@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -40,6 +41,8 @@ type recordMerger struct {
 	generations  *generationSwitcher
 	retirer      *retirer
 
+	// verifyMutex precedes updateMutex. It spans the verification and the storage of records, so that concurrent messages verify each only once.
+	verifyMutex sync.Mutex
 	// conflictingKey, if not nil, is another member with this node's position.
 	conflictingKey atomic.Pointer[identity.PublicKey]
 }
@@ -118,11 +121,24 @@ func (m *recordMerger) listSuperseding(members []identity.Member) (newer []ident
 // merge stores the valid records that supersede known ones. It returns the known records that supersede any of members
 // or show its sender a later generation, and the first reason for a rejection. replier is the peer that returned members, or nil unless they were pulled.
 func (m *recordMerger) merge(members []identity.Member, from origin, replier *identity.Member) (newer []identity.Member, firstErr error) {
+	if !slices.ContainsFunc(members, m.isSuperseding) { // Most heartbeats must not wait for the verification of other records.
+		return m.listSuperseding(members), nil
+	}
+	var urgentVersion tableVersion
+	m.verifyMutex.Lock()
 	accepted, newer, firstErr := m.selectSuperseding(members, replier)
 	if len(accepted) > 0 {
-		m.storeMembers(accepted, from)
+		urgentVersion = m.updateTable(accepted, from)
+	}
+	if m.verifyMutex.Unlock(); urgentVersion != 0 {
+		m.views.publishVersion(urgentVersion)
 	}
 	return newer, firstErr
+}
+
+func (m *recordMerger) isSuperseding(member identity.Member) bool {
+	known := m.directory.FindMember(member.Position())
+	return known == nil || identity.CompareMembers(&member, known) > 0
 }
 
 // selectSuperseding is merge, but returns the records in place of storing them.

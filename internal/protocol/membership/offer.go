@@ -18,7 +18,7 @@ import (
 const (
 	// recentRecordCount covers 10 minutes of records at 40,000 members.
 	recentRecordCount = 2048
-	// offerTimeout is how long a node waits for a requested record before it accepts another offer.
+	// offerTimeout is how long a node waits for a requested record before it accepts another offer, or asks another peer.
 	offerTimeout = time.Second
 )
 
@@ -44,16 +44,30 @@ func (r *recentRecords) noteReceived(member *identity.Member) {
 }
 
 // acceptOffers returns those of offered that the node has neither received nor just requested.
-func (r *recentRecords) acceptOffers(offered []wire.Version, now sched.Instant) (requested []wire.Version) {
+func (r *recentRecords) acceptOffers(offered []wire.Version, now sched.Instant, timeout time.Duration) (requested []wire.Version) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, id := range offered {
 		if now >= max(r.current[id], r.previous[id]) {
 			requested = append(requested, id)
-			r.refuseUntil(id, now.Add(offerTimeout))
+			r.refuseUntil(id, now.Add(timeout))
 		}
 	}
 	return requested
+}
+
+func (g *gossiper) getOfferTimeout() time.Duration {
+	return min(offerTimeout+g.client.GetRetryDelay(), controlTimeout)
+}
+
+// selectRequested returns those of offered that reply requests.
+func selectRequested(offered []*identity.Member, reply *wire.Gossip) []*identity.Member {
+	if len(reply.Requested) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(offered), func(member *identity.Member) bool {
+		return !slices.Contains(reply.Requested, membertable.ComputeRecordID(member))
+	})
 }
 
 // offerMembers sends each of targets those of members that it requests. It never blocks.
@@ -66,9 +80,7 @@ func (g *gossiper) offerMembers(targets, members []*identity.Member) {
 		fanout := g.client.NewFanout(transport.ClassControl, controlTimeout)
 		fanout.Observe = func(message rpc.Reply) {
 			if reply, _ := rpc.Decode[wire.Gossip](message); reply != nil {
-				g.pushMembers([]*identity.Member{message.Peer}, slices.DeleteFunc(slices.Clone(page), func(member *identity.Member) bool {
-					return !slices.Contains(reply.Requested, membertable.ComputeRecordID(member))
-				}))
+				g.pushMembers([]*identity.Member{message.Peer}, selectRequested(page, reply))
 			}
 		}
 		g.sendToAll(fanout, targets, wire.Encode(wire.MethodGossip, &offer))

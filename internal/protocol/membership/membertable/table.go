@@ -33,6 +33,7 @@ type Table struct {
 	// tombstones and tombstoneByVersion index the same entries.
 	tombstones         tombstoneIndex
 	tombstoneByVersion map[wire.Version]*identity.Member
+	superseded         supersededIndex
 	// FirstDepartureAt is the earliest StoredAt that a tombstone has had in this process, or zero.
 	FirstDepartureAt time.Time
 	Retirement       *RetirementState
@@ -123,6 +124,7 @@ func (t *Table) StoreMember(member *identity.Member, now sched.Instant, wallTime
 		}
 		stored.ProcessID = known.ProcessID
 		t.toggleVersion(known)
+		t.superseded.addEntry(known)
 		delete(t.tombstoneByVersion, ComputeTombstoneVersion(known.Member))
 		defer t.indexKey(known.Member.Certificate.PublicKey, position)
 	}
