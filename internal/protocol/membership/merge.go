@@ -193,7 +193,7 @@ func (m *recordMerger) selectSuperseding(members []identity.Member, replier *ide
 	return accepted, newer, firstErr
 }
 
-// storeMembers returns once the view has those of members that are near the node.
+// storeMembers returns once the view has those of members that are near the node, apart from pushed arrivals.
 func (m *recordMerger) storeMembers(members []*identity.Member, from origin) {
 	if urgentVersion := m.updateTable(members, from); urgentVersion != 0 {
 		m.views.publishVersion(urgentVersion)
@@ -207,7 +207,7 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var relayed []*identity.Member
-	isChanged, isUrgent := false, from == originLocal
+	isChanged, isUrgent, mayWait := false, from == originLocal, from == originPushed
 	for _, member := range members {
 		if member.Position() == m.position {
 			member = lifecycle.AdoptRecord(m.directory.getSelf(), member)
@@ -223,6 +223,7 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 			m.views.noteUnseenEviction(member, isNear)
 		}
 		isChanged, isUrgent = true, isUrgent || isNear && (from != originHistory || previous != nil && previous.IsPresent())
+		mayWait = mayWait && (!isNear || isArrival(member, previous))
 		if m.directory.findOtherPosition() == member {
 			m.logger.Error(describeSharedKey(member.Position()))
 			m.leases.dropLease()
@@ -247,7 +248,13 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 		m.views.deferChange()
 		return 0
 	}
-	return m.views.addUrgentChange()
+	return m.views.addUrgentChange(mayWait)
+}
+
+// isArrival reports whether member, which supersedes previous unless that is nil, removes its member from no group by itself.
+func isArrival(member, previous *identity.Member) bool {
+	state := member.GetState()
+	return (state == identity.StateJoining || state == identity.StateActive) && (previous == nil || !previous.IsPresent() || previous.Incarnation == member.Incarnation)
 }
 
 // checkReturn returns an error if member, which supersedes known, would bring a revoked key back at another position.

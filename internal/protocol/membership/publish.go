@@ -17,6 +17,10 @@ const (
 	// By calculation, 0.04% of the requests then find that their group has changed, and are repeated.
 	viewDelayPerMember  = 50 * time.Microsecond
 	quadraticDelayCount = 10_000
+	// With several rings most members are near, and each view wakes every task that follows it. So a pushed record of a nearby arrival waits
+	// until the view is viewIntervalPerMember old for each member, and at most maxViewInterval. A confirmation or an exchange ends that wait.
+	viewIntervalPerMember = time.Millisecond
+	maxViewInterval       = time.Second
 )
 
 // tableVersion counts the changes of the table that were stored without a new view.
@@ -46,6 +50,8 @@ type viewBuilder struct {
 
 	// The view has the changes up to viewVersion.
 	tableVersion, viewVersion tableVersion
+	// The view is from publishedAt. runViewUpdates publishes the next one at dueAt, unless that is zero.
+	publishedAt, dueAt sched.Instant
 	// unseenVersion has stored the latest nearby eviction that is no former holder.
 	unseenVersion tableVersion
 	// departures has the members that were evicted or revoked, or began to leave, since the last view.
@@ -98,6 +104,9 @@ func (b *viewBuilder) applyViewChange(change *viewChange, stale record.RangeSet)
 	view := change.Next
 	hasUnseenDeparture := b.unseenVersion > b.viewVersion || view.GetSnapshot().Marker != b.publisher.GetLocalState().GetSnapshot().Marker
 	b.viewVersion, b.departures = change.version, b.departures[len(change.Departures):]
+	if b.publishedAt = b.runtime.Now(); b.viewVersion == b.tableVersion {
+		b.dueAt = 0
+	}
 	b.publisher.updateLocalState(func(localState *LocalState) {
 		b.confirmation.markUnconfirmed(localState, view)
 		b.ledgers.applyViewToLedger(localState, change)
@@ -155,10 +164,39 @@ func (b *viewBuilder) getViewDelay() time.Duration {
 
 func (b *viewBuilder) runViewUpdates() {
 	for {
-		b.viewSignal.Wait(sched.Forever)
-		sched.Sleep(b.runtime, b.getViewDelay())
-		b.refreshView()
+		if timeout := b.takeDueTimeout(); timeout > 0 {
+			b.viewSignal.Wait(timeout)
+		} else {
+			b.refreshView()
+		}
 	}
+}
+
+// takeDueTimeout returns the time until dueAt, and clears dueAt unless that is positive.
+func (b *viewBuilder) takeDueTimeout() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.dueAt == 0 {
+		return sched.Forever
+	}
+	timeout := b.dueAt.Sub(b.runtime.Now())
+	if timeout <= 0 {
+		b.dueAt = 0
+	}
+	return timeout
+}
+
+// scheduleView makes runViewUpdates publish the table at dueAt or earlier. The caller holds mutex.
+func (b *viewBuilder) scheduleView(dueAt sched.Instant) {
+	if b.dueAt == 0 || dueAt < b.dueAt {
+		b.dueAt = dueAt
+		b.viewSignal.Notify()
+	}
+}
+
+// getNextViewAt returns the time from which a pushed arrival is published. The caller holds mutex.
+func (b *viewBuilder) getNextViewAt() sched.Instant {
+	return b.publishedAt.Add(min(time.Duration(len(b.publisher.GetLocalState().Members))*viewIntervalPerMember, maxViewInterval))
 }
 
 // noteDeparture makes the next view account for member, which has just been stored, if it is evicted, revoked or leaving. The caller holds mutex.
@@ -181,15 +219,18 @@ func (b *viewBuilder) noteUnseenEviction(member *identity.Member, isNear bool) {
 // deferChange counts a change of the table that runViewUpdates publishes. The caller holds mutex.
 func (b *viewBuilder) deferChange() {
 	b.tableVersion++
-	b.viewSignal.Notify()
+	b.scheduleView(max(b.runtime.Now().Add(b.getViewDelay()), b.getNextViewAt()))
 }
 
-// addUrgentChange counts a change of the table, and returns the version that the caller must publish. A change of the node's
-// own record is published at once. The caller holds updateMutex and mutex.
-func (b *viewBuilder) addUrgentChange() tableVersion {
+// addUrgentChange counts a change of the table, and returns the version that the caller must publish. That is zero if the change mayWait
+// for getNextViewAt, or for the next save. A change of the node's own record is published at once. The caller holds updateMutex and mutex.
+func (b *viewBuilder) addUrgentChange(mayWait bool) tableVersion {
 	b.tableVersion++
 	if b.urgentVersion = b.tableVersion; b.directory.getSelf() != b.publisher.GetLocalState().Self {
 		b.publishView()
+	} else if nextViewAt := b.getNextViewAt(); mayWait && b.runtime.Now() < nextViewAt {
+		b.scheduleView(nextViewAt)
+		return 0
 	}
 	return b.urgentVersion
 }

@@ -155,6 +155,7 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 	case wire.MethodGossip:
 		return wire.Handle(request, func(header *wire.Gossip) transport.Message { return s.handleGossip(sender, header) })
 	case wire.MethodCompareMembers:
+		s.views.refreshView() // The sender may have found that the views differ, although the tables do not.
 		return wire.Handle(request, s.handleCompareMembers)
 	case wire.MethodCompareTombstones:
 		return wire.Handle(request, s.handleCompareTombstones)
