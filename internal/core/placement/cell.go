@@ -176,16 +176,30 @@ func (r *Ring) SplitCells(keys record.RangeSet) iter.Seq[Cell] {
 
 // FindResponsibility returns the keys whose close group contains position.
 func (r *Ring) FindResponsibility(position Position) record.RangeSet {
+	return r.UpdateResponsibility(position, nil, record.RangeSet{record.FullRange})
+}
+
+// UpdateResponsibility is FindResponsibility, but takes the keys from previous on the rings outside changedRings.
+func (r *Ring) UpdateResponsibility(position Position, previous, changedRings record.RangeSet) record.RangeSet {
 	index, found := slices.BinarySearchFunc(r.index.positions, position, Position.Compare)
 	slot := uint32(index)
 	if !found || !r.isHolder(slot) {
 		return nil
 	}
+	if len(changedRings) == 0 {
+		return previous
+	}
 	var keys record.RangeSet
 	for ringIndex := range r.index.rings {
+		if !changedRings.Overlaps(GetRingRange(ringIndex, r.GetRingCount())) {
+			continue
+		}
 		for _, part := range r.findRingResponsibility(slot, ringIndex) {
 			keys = record.AppendRange(keys, part)
 		}
+	}
+	if kept := previous.Subtract(changedRings); len(kept) > 0 {
+		keys = kept.Add(keys...)
 	}
 	return slices.Clip(keys)
 }

@@ -3,54 +3,57 @@ package placement
 import (
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// maxChangedMemberCount bounds the members whose responsibility FindChangedKeys computes. Each takes about as long as two cells per ring.
-const maxChangedMemberCount = 6
-
-// FindChangedKeys returns a superset of the keys whose close group differs between r and other, which have the same ring count.
-// Such a key has, in either of its groups, a member whose eligibility for it differs.
-func (r *Ring) FindChangedKeys(other *Ring) (changed record.RangeSet) {
-	positions, isComplete := r.listChangedMembers(other)
-	if !isComplete {
-		return record.RangeSet{record.FullRange}
-	}
-	for _, position := range positions {
-		keys, otherKeys := r.FindResponsibility(position), other.FindResponsibility(position)
-		changed = changed.Add(keys.Subtract(otherKeys)...).Add(otherKeys.Subtract(keys)...)
+// FindChangedRings returns the keys of each ring on which r and other, which have the same ring count, may differ around member.
+// On the other rings, both have the same groups for the responsibility that member would have with an unlimited reach, and that is the same too.
+// The GroupSize-th holder with an unlimited reach on either side bounds those groups.
+func (r *Ring) FindChangedRings(other *Ring, member RingPositions) (changed record.RangeSet) {
+	var buffer, otherBuffer [4 * quorum.GroupSize]uint32
+	for ringIndex := range r.index.rings {
+		point, isOnRing := member.getPoint(ringIndex)
+		if !isOnRing {
+			continue
+		}
+		ringRange := GetRingRange(ringIndex, r.GetRingCount())
+		slots, otherSlots := r.appendCandidates(buffer[:0], ringIndex, point), other.appendCandidates(otherBuffer[:0], ringIndex, point)
+		if !slices.EqualFunc(slots, otherSlots, func(slot, otherSlot uint32) bool {
+			return r.index.positions[slot] == other.index.positions[otherSlot] && r.index.prefixes[slot] == other.index.prefixes[otherSlot] &&
+				isSameReach(r.getReach(slot), other.getReach(otherSlot), ringRange)
+		}) {
+			changed = record.AppendRange(changed, ringRange)
+		}
 	}
 	return changed
 }
 
-// listChangedMembers returns the holders of either ring that the other one lacks, or has with another reach.
-// It gives up after maxChangedMemberCount, or at a holder with other prefixes.
-func (r *Ring) listChangedMembers(other *Ring) (changed []Position, isComplete bool) {
-	positions, otherPositions := r.index.positions, other.index.positions
-	var slot, otherSlot uint32
-	for len(changed) <= maxChangedMemberCount {
-		hasSlot, hasOtherSlot := int(slot) < len(positions), int(otherSlot) < len(otherPositions)
-		switch {
-		case hasSlot && !r.isHolder(slot):
-			slot++
-		case hasOtherSlot && !other.isHolder(otherSlot):
-			otherSlot++
-		case !hasSlot && !hasOtherSlot:
-			return changed, true
-		case hasSlot && hasOtherSlot && positions[slot] == otherPositions[otherSlot]:
-			if r.index.prefixes[slot] != other.index.prefixes[otherSlot] {
-				return nil, false
+// appendCandidates appends the slots of the holders that are eligible for any key of ring ringIndex, from point outwards on each side,
+// until GroupSize of those that are not at point have an unlimited reach.
+func (r *Ring) appendCandidates(slots []uint32, ringIndex int, point uint256) []uint32 {
+	order, ringRange := &r.index.rings[ringIndex], GetRingRange(ringIndex, r.GetRingCount())
+	successor := order.findSuccessor(point)
+	for _, step := range [...]int{1, -1} {
+		rank := successor + min(step, 0)
+		for visitedCount, count := 0, 0; visitedCount < len(order.entries) && count < quorum.GroupSize; visitedCount, rank = visitedCount+1, rank+step {
+			slot := order.getSlot(rank)
+			isUnlimited := r.reachIndexes[slot] == unlimitedReach
+			if isUnlimited || r.getReach(slot).Overlaps(ringRange) {
+				slots = append(slots, slot)
 			}
-			reach, otherReach := r.getReach(slot), other.getReach(otherSlot)
-			if (reach == nil) != (otherReach == nil) || !slices.Equal(reach, otherReach) {
-				changed = append(changed, positions[slot])
+			if isUnlimited && order.getPoint(rank) != point {
+				count++
 			}
-			slot, otherSlot = slot+1, otherSlot+1
-		case !hasOtherSlot || hasSlot && positions[slot].Compare(otherPositions[otherSlot]) < 0:
-			changed, slot = append(changed, positions[slot]), slot+1
-		default:
-			changed, otherSlot = append(changed, otherPositions[otherSlot]), otherSlot+1
 		}
 	}
-	return nil, false
+	return slots
+}
+
+// isSameReach reports whether a and b are both unlimited, or both limited and equal within keys.
+func isSameReach(a, b record.RangeSet, keys record.Range) bool {
+	if a == nil || b == nil {
+		return a == nil && b == nil
+	}
+	return len(a) == len(b) && &a[0] == &b[0] || slices.Equal(a.Intersect(record.RangeSet{keys}), b.Intersect(record.RangeSet{keys}))
 }

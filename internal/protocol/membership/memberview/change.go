@@ -73,7 +73,7 @@ func (v *View) ListTrackedKeys() record.RangeSet {
 
 // BuildView returns the view of the snapshot. base is as in New.
 func (c *Change) BuildView(base *placement.Ring) *View {
-	view := New(c.Self, c.Present, base)
+	view := deriveView(c.Self, c.Present, base, c.Previous)
 	if c.Previous != nil {
 		view.evictionIndex = c.Previous.evictionIndex
 	}
@@ -93,7 +93,7 @@ func (c *Change) Compute() {
 	c.Next = c.BuildView(c.Previous.PresentRing)
 	c.Next.inheritPanels(c.Previous)
 	c.Exits, c.NearbyDepartures = listGroupExits(c.Previous, c.Next), c.listNearbyDepartures()
-	c.Entries = compareGroups(c.Next, c.Previous, c.Next.ListTrackedKeys()).holders // The ledger has no entrant elsewhere.
+	c.Entries = compareGroups(c.Next, c.Previous, c.Next.ListTrackedKeys().Intersect(c.Next.changedRings)).holders // The ledger has no entrant elsewhere.
 }
 
 // IsInNeighborhood reports whether, on some ring, fewer than neighborhoodSize active members lie between the local node and member.

@@ -27,7 +27,7 @@ func (l *exitList) findOrAddKeys(position placement.Position) *record.RangeSet {
 // compareGroups returns the members that are in a group of keys in previous but not in next. It visits each cell of either view there.
 func compareGroups(previous, next *View, keys record.RangeSet) exitList {
 	exits := exitList{view: previous, indexes: map[placement.Position]int{}}
-	for oldCell := range previous.Ring.SplitCells(keys.Intersect(previous.Ring.FindChangedKeys(next.Ring))) {
+	for oldCell := range previous.Ring.SplitCells(keys) {
 		for newCell := range next.Ring.SplitCells(record.RangeSet{oldCell.Range}) {
 			for _, position := range oldCell.Group {
 				if !newCell.Group.Contains(position) {
@@ -41,9 +41,10 @@ func compareGroups(previous, next *View, keys record.RangeSet) exitList {
 }
 
 // listGroupExits returns the members that are in a group in previous but not in next, for the keys that the node retains in either.
+// next must be derived from previous, or from no view.
 func listGroupExits(previous, next *View) []voting.FormerHolder {
 	if next.Ring.Len() <= 2*previous.Ring.Len() {
-		return compareGroups(previous, next, next.ListTrackedKeys().Add(previous.ListTrackedKeys()...)).holders
+		return compareGroups(previous, next, next.ListTrackedKeys().Add(previous.ListTrackedKeys()...).Intersect(next.changedRings)).holders
 	}
 	exits := compareGroups(previous, next, next.ListTrackedKeys())
 	// The keys that the node loses with its first table have a million cells in next, so they are compared by member.

@@ -56,6 +56,8 @@ type View struct {
 	getNeighborhood func() placement.Neighborhood
 	evictionIndex   evictionIndex
 	Retirement      *membertable.RetirementState
+	// changedRings has the keys of the rings on which the groups of Retained may differ from those in the previous view.
+	changedRings record.RangeSet
 	// cells has the results of MatchGroup. A comparison checks the group of its cell for every request and reply.
 	cells memo[record.Range, matchedCell]
 	// panels has the panel of each subject. Consecutive views with the same candidates for panels share it.
@@ -75,6 +77,11 @@ var spareHolders atomic.Pointer[[]placement.Holder]
 
 // New returns the view of members, which are present and ascending. base is any ring of the network, preferably a recent PresentRing.
 func New(self *identity.Member, members []*identity.Member, base *placement.Ring) *View {
+	return deriveView(self, members, base, nil)
+}
+
+// deriveView is New, and takes what has not changed from previous, which may be nil.
+func deriveView(self *identity.Member, members []*identity.Member, base *placement.Ring, previous *View) *View {
 	view := &View{Self: self, Members: members, Retirement: &membertable.RetirementState{}, panels: new(memo[placement.Position, []placement.Position])}
 	// One pass reads each record, because the records are scattered in memory.
 	buffer := cmp.Or(spareHolders.Swap(nil), new([]placement.Holder))
@@ -105,12 +112,17 @@ func New(self *identity.Member, members []*identity.Member, base *placement.Ring
 	view.getNeighborhood = sync.OnceValue(func() placement.Neighborhood {
 		return view.GetActiveRing().FindNeighborhood(self.Certificate.GetRingPositions(), neighborhoodSize)
 	})
-	view.Responsibility = view.Ring.FindResponsibility(self.Position())
+	var responsibility, retained record.RangeSet
+	if view.changedRings = (record.RangeSet{record.FullRange}); previous != nil && previous.Self.GetState() == self.GetState() && previous.Self.Certificate == self.Certificate {
+		view.changedRings = view.Ring.FindChangedRings(previous.Ring, self.Certificate.GetRingPositions())
+		responsibility, retained = previous.Responsibility, previous.Retained
+	}
+	view.Responsibility = view.Ring.UpdateResponsibility(self.Position(), responsibility, view.changedRings)
 	switch self.GetState() {
 	case identity.StateActive:
 		view.Retained = view.Responsibility
 	case identity.StateJoining:
-		view.Retained = view.Ring.WithHolder(self.Position(), self.Certificate.RingPrefixes).FindResponsibility(self.Position())
+		view.Retained = view.Ring.WithHolder(self.Position(), self.Certificate.RingPrefixes).UpdateResponsibility(self.Position(), retained, view.changedRings)
 	case identity.StateDeparted, identity.StateRevoked:
 		view.Retained = record.RangeSet{record.FullRange}
 	}
