@@ -34,7 +34,7 @@ func init() {
 			{"protocol/membership/confirmation.go", " || replier != r.localState.GetMember(position)", ""},
 		}},
 		{"a reply counts without its panel", detectByTest("protocol/membership", "TestRepliesWithoutMergedPanelsCountInOneRound"), []edit{
-			{"protocol/membership/confirmation.go", "r == nil || r.affected == nil || ", "r == nil || "},
+			{"protocol/membership/confirmation.go", " || r.affected == nil && r.localState.IsActivationUnconfirmed", ""},
 		}},
 	})
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -10,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
@@ -22,6 +24,8 @@ const (
 	// surveyDelay is how long a node waits for the last maxUnreachedCount affected members before it also asks the rest of the network.
 	// Finding that a member has stalled takes ten times as long at the first contact.
 	surveyDelay = 50 * time.Millisecond
+	// maxActivationRetryDelay is how long an activation may outlast the silence that it waits for.
+	maxActivationRetryDelay = time.Second
 )
 
 const maxUnreachedCount = lease.MaxUnawareCount
@@ -33,8 +37,25 @@ type activator struct {
 	own       *ownRecordWriter
 	grants    *leaseGrantor
 
-	// silentAffected belongs to the task that calls MayActivate, which takes no lock for it.
+	// attempt belongs to the task that calls MayActivate, which takes no lock for it.
+	attempt activationAttempt
+	// unreached has the members that the latest call of MayActivate has lacked, if it has failed.
+	unreached atomic.Pointer[[]*identity.Member]
+}
+
+// activationAttempt is what the calls of MayActivate for one incarnation have learned.
+type activationAttempt struct {
+	incarnation uint64
+	// answeredAt has the time of the last round in which each member has answered.
+	answeredAt map[placement.Position]sched.Instant
+	// silentAffected did not answer in the last round that listed the affected members.
 	silentAffected []placement.Position
+	// The panel of unevictable has had too few signers, and is not asked again before pollAt.
+	unevictable placement.Position
+	pollAt      sched.Instant
+	// The join calls MayActivate at each change of the local state. A failed round is not repeated before retryAt.
+	retryAt sched.Instant
+	backoff sched.Backoff
 }
 
 // IsPanelReachable pings the panel and reports whether two thirds of it answer. A node must not take over keys otherwise.
@@ -46,7 +67,36 @@ func (a *activator) IsPanelReachable() bool {
 // MayActivate is IsPanelReachable, and also pings the members that must confirm an activation of this node. An active node abstains
 // on its panels until then, so many unconfirmed ones would prevent the eviction of the silent members that they wait for. One task calls it.
 func (a *activator) MayActivate() bool {
-	round := a.newPingRound(a.publisher.GetLocalState().View)
+	round, attempt := a.newPingRound(a.publisher.GetLocalState().View), &a.attempt
+	if incarnation := round.view.Self.Incarnation; attempt.answeredAt == nil || attempt.incarnation != incarnation {
+		*attempt = activationAttempt{
+			incarnation: incarnation, answeredAt: map[placement.Position]sched.Instant{},
+			backoff: sched.Backoff{First: firstRetryInterval, Max: min(maxActivationRetryDelay, getHeartbeatInterval(a.network)/4)},
+		}
+	}
+	startedAt := a.runtime.Now()
+	if startedAt < attempt.retryAt {
+		return false
+	}
+	if a.runActivationRound(round) {
+		a.attempt = activationAttempt{}
+		a.unreached.Store(nil)
+		return true
+	}
+	var unreached []*identity.Member
+	for member, hasReplied := range round.hasReplied {
+		if hasReplied {
+			attempt.answeredAt[member.Position()] = startedAt
+		} else {
+			unreached = append(unreached, member)
+		}
+	}
+	a.unreached.Store(&unreached)
+	attempt.retryAt = a.runtime.Now().Add(attempt.backoff.NextDelay())
+	return false
+}
+
+func (a *activator) runActivationRound(round *pingRound) bool {
 	surveyed := round.view.ListSurveyed()
 	if round.view.ActiveCount <= quorum.PanelSize {
 		return round.reachPanel() && (round.reachSurveyed(surveyed) || a.mayOmitOneMore(round.view, round.listSilent(surveyed)))
@@ -55,7 +105,7 @@ func (a *activator) MayActivate() bool {
 		return round.reachAll(members) || a.mayActivateWithout(round.view, round.listSilent(members))
 	}
 	// Listing the affected members takes 160 ms at 40,000 members, so a retry begins with those that were silent.
-	if surveyed == nil && !reachEnough(round.view.GetMembers(a.silentAffected)) {
+	if surveyed == nil && !reachEnough(round.view.GetMembers(a.attempt.silentAffected)) {
 		return false
 	}
 	affected := round.view.ListAffected(nil)
@@ -63,12 +113,13 @@ func (a *activator) MayActivate() bool {
 		return false
 	}
 	if surveyed != nil {
-		return round.reachEither(affected, surveyed) || a.mayOmitOneMore(round.view, round.listSilent(surveyed))
+		return round.reachEither(affected, surveyed) || a.mayOmitOneMore(round.view, round.listSilent(surveyed)) ||
+			len(a.listUnanswered(round.listSilent(affected))) == 0 && reachEnough(affected)
 	}
 	isReached := reachEnough(affected)
-	a.silentAffected = nil
+	a.attempt.silentAffected = nil
 	for _, member := range round.listSilent(affected) {
-		a.silentAffected = append(a.silentAffected, member.Position())
+		a.attempt.silentAffected = append(a.attempt.silentAffected, member.Position())
 	}
 	return isReached
 }

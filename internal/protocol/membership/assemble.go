@@ -144,7 +144,7 @@ func assembleService(config Config) *Service {
 	}
 	*reporter = statusReporter{
 		nodeContext: node, snapshots: snapshots, directory: directory, publisher: publisher, merger: merger, own: own, leases: leases,
-		heartbeats: heartbeats,
+		heartbeats: heartbeats, activator: activation, confirmer: confirmations,
 	}
 	return &Service{
 		nodeContext: node, memberDirectory: directory, localStatePublisher: publisher, gossiper: gossip, ledgerUpdater: ledgers,

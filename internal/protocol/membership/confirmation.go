@@ -3,6 +3,7 @@ package membership
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -61,6 +62,9 @@ type confirmer struct {
 	views        *viewBuilder
 	merger       *recordMerger
 	activator    *activator
+
+	// unaware has the members that the latest round has lacked, if it has failed.
+	unaware atomic.Pointer[[]*identity.Member]
 }
 
 func (c *confirmer) runConfirmations() {
@@ -71,10 +75,19 @@ func (c *confirmer) runConfirmations() {
 			failed = nil
 			changed.Wait(sched.Forever)
 		} else if failed = c.runConfirmationRound(failed); failed == nil {
+			c.unaware.Store(nil)
 			backoff.Reset()
 		} else {
-			sched.Sleep(c.runtime, backoff.NextDelay())
+			c.unaware.Store(new(failed.listAwaited()))
+			c.awaitRetry(changed, failed.localState.Self, backoff.NextDelay())
 		}
+	}
+}
+
+// awaitRetry returns after delay, or once the node has another record than self. The members that a new step concerns need it at once.
+func (c *confirmer) awaitRetry(changed sched.Signal, self *identity.Member, delay time.Duration) {
+	for retryAt := c.runtime.Now().Add(delay); c.publisher.GetLocalState().Self == self && c.runtime.Now() < retryAt; {
+		changed.Wait(retryAt.Sub(c.runtime.Now()))
 	}
 }
 
@@ -88,6 +101,8 @@ type confirmationRound struct {
 	// oldCells divides localState.Unconfirmed by the groups without the node, and without the keys that replies report as unconfirmed.
 	// It is nil from such a reply until the next call of applyConfirmations.
 	oldCells []placement.Cell
+	// newcomers has the members whose replies have reported such keys.
+	newcomers []*identity.Member
 	// omittedCount is 1 once a surveyed member that has not replied is known to hold no lease.
 	omittedCount int
 }
@@ -109,7 +124,7 @@ func (c *confirmer) runConfirmationRound(previous *confirmationRound) *confirmat
 	request := wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*localState.Self}, IsSaveRequired: true})
 	for !c.applyConfirmations(&round) {
 		for _, member := range round.listRequired() {
-			if !asked[member.Position()] && !isFinalReply(round.replies[member.Position()]) {
+			if !asked[member.Position()] && !round.isFinalReply(round.replies[member.Position()]) {
 				asked[member.Position()] = true
 				fanout.Send(member, request)
 			}
@@ -128,9 +143,9 @@ func (c *confirmer) runConfirmationRound(previous *confirmationRound) *confirmat
 // selectValidReplies returns the replies that count in the next round, which has view. r may be nil.
 //
 // A member that has saved the record stays aware of it, so the replies need not be simultaneous. In a network in which some member is
-// always paused, they rarely are. A reply is valid for one record of each side, and only if the replier's panel was merged.
+// always paused, they rarely are. A reply is valid for one record of each side, and for an activation only if the replier's panel was merged.
 func (r *confirmationRound) selectValidReplies(view *View) map[placement.Position]*wire.Gossip {
-	if r == nil || r.affected == nil || r.localState.Self != view.Self {
+	if r == nil || r.affected == nil && r.localState.IsActivationUnconfirmed || r.localState.Self != view.Self {
 		return map[placement.Position]*wire.Gossip{}
 	}
 	replies := maps.Clone(r.replies)
@@ -141,9 +156,14 @@ func (r *confirmationRound) selectValidReplies(view *View) map[placement.Positio
 	return replies
 }
 
-// isFinalReply reports whether reply, which may be nil, is from a confirmed member. Its next reply would count the same.
-func isFinalReply(reply *wire.Gossip) bool {
-	return reply != nil && len(reply.Unconfirmed) == 0 && !reply.IsActivationUnconfirmed
+// isFinalReply reports whether reply, which may be nil, is from a member that is confirmed as far as the round depends on that.
+// Its next reply would count the same.
+func (r *confirmationRound) isFinalReply(reply *wire.Gossip) bool {
+	return reply != nil && !r.sharesUnconfirmedKeys(reply) && (r.surveyed == nil || !reply.IsActivationUnconfirmed)
+}
+
+func (r *confirmationRound) sharesUnconfirmedKeys(reply *wire.Gossip) bool {
+	return slices.ContainsFunc(reply.Unconfirmed, r.localState.Unconfirmed.Overlaps)
 }
 
 // relaxActivation follows the last reply that round can expect. It moves on to the next way to confirm the activation, and reports whether there is one.
@@ -177,7 +197,8 @@ func (c *confirmer) addConfirmation(round *confirmationRound, message rpc.Reply)
 		return
 	}
 	wasKnown := round.isActivationKnown()
-	if round.replies[message.Peer.Position()] = reply; len(reply.Unconfirmed) > 0 {
+	earlier := round.replies[message.Peer.Position()]
+	if round.replies[message.Peer.Position()] = reply; round.sharesUnconfirmedKeys(reply) || earlier != nil && round.sharesUnconfirmedKeys(earlier) {
 		round.oldCells = nil
 	}
 	if round.affected != nil && !wasKnown {
@@ -203,19 +224,34 @@ func (r *confirmationRound) listUnaware(members []*identity.Member) []*identity.
 }
 
 func (r *confirmationRound) listRequired() []*identity.Member {
-	required := slices.Concat(r.affected, r.surveyed)
+	required := slices.Concat(r.affected, r.surveyed, r.newcomers)
 	for _, cell := range r.oldCells {
 		required = append(required, r.localState.GetMembers(cell.Group)...)
 	}
 	return required
 }
 
+// listAwaited returns the required members without a reply, apart from those of the confirmed cells.
+func (r *confirmationRound) listAwaited() (awaited []*identity.Member) {
+	if !r.isActivationKnown() {
+		awaited = slices.Concat(r.affected, r.surveyed)
+	}
+	unawareKeys := r.listUnawareKeys()
+	for _, cell := range r.oldCells {
+		if unawareKeys.Overlaps(cell.Range) {
+			awaited = append(awaited, r.localState.GetMembers(cell.Group)...)
+		}
+	}
+	return r.listUnaware(awaited)
+}
+
 func (r *confirmationRound) findOldCells() {
-	var holders []placement.Holder
+	holders := make([]placement.Holder, 0, len(r.localState.Members))
+	r.newcomers = nil
 	for _, member := range r.localState.Members {
 		holder, isHolder := memberview.ToHolder(member)
-		if reply := r.replies[holder.Position]; isHolder && reply != nil && len(reply.Unconfirmed) > 0 {
-			if holder.Reach == nil {
+		if reply := r.replies[holder.Position]; isHolder && reply != nil && r.sharesUnconfirmedKeys(reply) {
+			if r.newcomers = append(r.newcomers, member); holder.Reach == nil {
 				holder.Reach = record.RangeSet{record.FullRange}
 			}
 			holder.Reach = holder.Reach.Subtract(reply.Unconfirmed)

@@ -275,7 +275,8 @@ func TestConfirmationsOfSeveralRoundsAddUp(t *testing.T) {
 // A round without affected members merges no panel, so it can miss a concurrent newcomer.
 func TestRepliesWithoutMergedPanelsCountInOneRound(t *testing.T) {
 	n := startTestNetwork(t, 12)
-	localState := n.services[0].GetLocalState()
+	localState := new(*n.services[0].GetLocalState())
+	localState.IsActivationUnconfirmed = true
 	for expectedCount, affected := range [][]*identity.Member{nil, {}} {
 		round := confirmationRound{localState: localState, affected: affected, replies: map[placement.Position]*wire.Gossip{n.certificates[1].Position: {}}}
 		if actualCount := len(round.selectValidReplies(localState.View)); actualCount != expectedCount {

@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -53,6 +54,36 @@ type statusReporter struct {
 	own        *ownRecordWriter
 	leases     *leaseHolder
 	heartbeats *heartbeater
+	activator  *activator
+	confirmer  *confirmer
+}
+
+// ListUnreachedMembers returns, in ascending order, the members that have not answered the pings with which a joining node has last tried to activate.
+func (r *statusReporter) ListUnreachedMembers() []placement.Position {
+	if r.publisher.GetLocalState().Self.GetState() != identity.StateJoining {
+		return nil
+	}
+	return listPositions(r.activator.unreached.Load())
+}
+
+// ListUnawareMembers returns, in ascending order, the members that have yet to confirm a take-over or the activation of the node.
+func (r *statusReporter) ListUnawareMembers() []placement.Position {
+	if r.publisher.GetLocalState().IsConfirmed() {
+		return nil
+	}
+	return listPositions(r.confirmer.unaware.Load())
+}
+
+// listPositions returns the distinct positions of members, which may be nil, in ascending order.
+func listPositions(members *[]*identity.Member) (positions []placement.Position) {
+	if members == nil {
+		return nil
+	}
+	for _, member := range *members {
+		positions = append(positions, member.Position())
+	}
+	slices.SortFunc(positions, placement.Position.Compare)
+	return slices.Compact(positions)
 }
 
 // ListAlarms returns the conflicts over the node's identity.

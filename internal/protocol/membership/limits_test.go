@@ -1,14 +1,16 @@
 package membership
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // countReceivedRecords returns how many records a node receives that lacks missingCount, and exchanges tables with peerCount peers at once.
@@ -52,7 +54,7 @@ func TestConcurrentExchangesFetchEachRecordOnce(t *testing.T) {
 }
 
 // The counterpart of TestConfirmationsOfSeveralRoundsAddUp for the pings that precede an activation.
-func TestKnownBugPingsOfSeveralRoundsDoNotAddUp(t *testing.T) {
+func TestPingsOfSeveralRoundsAddUp(t *testing.T) {
 	const setSize = maxUnreachedCount + 2
 	n := startTestNetwork(t, 40)
 	newcomer := n.addNewcomer(5)
@@ -81,12 +83,121 @@ func TestKnownBugPingsOfSeveralRoundsDoNotAddUp(t *testing.T) {
 	if tryActivation(first) {
 		t.Fatalf("MayActivate is true although %d affected members have never answered", setSize)
 	}
-	var symptom error
 	if !tryActivation(second) && !tryActivation(first) {
-		symptom = fmt.Errorf("MayActivate is false in 3 rounds with %d silent members each, although every member has answered in one", setSize)
+		t.Errorf("MayActivate is false in 3 rounds with %d silent members each, although every member has answered in one", setSize)
 	}
 	if !tryActivation(nil) {
 		t.Fatal("MayActivate is false without a silent member")
 	}
-	knownbug.Expect(t, "K134", symptom)
+}
+
+// A joiner that was waiting when its subjects were lost must not activate on their earlier answers, if the newcomers then block an eviction.
+func TestEarlierAnswerLeavesASilentSubjectEvictable(t *testing.T) {
+	for _, testCase := range []struct {
+		newcomerCount int
+		answerAge     time.Duration
+		expected      bool
+	}{{5, time.Second, true}, {6, time.Second, false}, {5, time.Minute, false}} {
+		n := startTestNetwork(t, 30)
+		newcomer := n.addPanelNewcomers(0, testCase.newcomerCount)[0]
+		service, subject, actual := n.services[newcomer], n.certificates[0].Position, !testCase.expected
+		n.isolate(0)
+		n.processes[newcomer].Go(func() {
+			service.attempt.answeredAt = map[placement.Position]sched.Instant{subject: n.processes[newcomer].Now().Add(-testCase.answerAge)}
+			view := service.GetLocalState().View
+			actual = service.mayActivateWithout(view, []*identity.Member{view.GetMember(subject)})
+		})
+		if n.scheduler.RunFor(2 * time.Second); actual != testCase.expected {
+			t.Errorf("%+v: mayActivateWithout = %t", testCase, actual)
+		}
+	}
+}
+
+func TestFailedActivationIsRepeatedAtABoundedRate(t *testing.T) {
+	const duration = 3 * time.Second
+	n := startTestNetwork(t, 40)
+	newcomer := n.addNewcomer(5)
+	n.scheduler.RunFor(2 * time.Second)
+	service, pingCount := n.services[newcomer], 0
+	silent := n.listIndexes(findAffected(service.GetLocalState().View, service.position), true)[:maxUnreachedCount+2]
+	n.isolate(silent...)
+	panel := service.GetLocalState().ListPanel(service.position)
+	running := panel[slices.IndexFunc(panel, func(member *identity.Member) bool {
+		return !slices.Contains(silent, slices.Index(n.keys, member.Certificate.PublicKey))
+	})]
+	n.links.Intercept = func(packet *simnet.Packet) {
+		if packet.From == n.keys[newcomer] && packet.To == running.Certificate.PublicKey && packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodPing {
+			pingCount++
+		}
+	}
+	n.processes[newcomer].Go(func() {
+		for !service.MayActivate() {
+			sched.Sleep(n.processes[newcomer], time.Millisecond)
+		}
+	})
+	n.scheduler.RunFor(duration)
+	if limit := 2 + int(duration/service.attempt.backoff.Max); pingCount == 0 || pingCount > limit {
+		t.Errorf("a running member got %d pings in %v, expected 1 to %d", pingCount, duration, limit)
+	}
+	var expected []placement.Position
+	for _, index := range silent {
+		expected = append(expected, n.certificates[index].Position)
+	}
+	if actual := service.ListUnreachedMembers(); !slices.Equal(actual, slices.SortedFunc(slices.Values(expected), placement.Position.Compare)) {
+		t.Errorf("the activation waits for %.4s, expected %.4s", actual, expected)
+	}
+}
+
+// Two sets of 3 members of the old group are cut off in turn.
+func TestConfirmationsOfAStepAddUp(t *testing.T) {
+	n := startTestNetwork(t, 40)
+	newcomer := n.addNewcomer(5)
+	n.scheduler.RunFor(2 * time.Second)
+	service := n.services[newcomer]
+	key := record.Key(service.position)
+	group := n.listIndexes(service.GetLocalState().Ring.FindGroup(key), true)
+	heal := n.isolate(group[:3]...)
+	n.processes[newcomer].Go(func() { service.TakeOver(service.GetLocalState().Self, record.RangeSet{{First: key, Last: key}}, nil) })
+	if n.scheduler.RunFor(2 * time.Second); service.GetLocalState().IsConfirmed() || len(service.ListUnawareMembers()) != 3 {
+		t.Fatalf("the step waits for %.4s, expected 3 members", service.ListUnawareMembers())
+	}
+	n.isolate(group[3:6]...)
+	heal()
+	if n.scheduler.RunFor(3 * time.Second); !service.GetLocalState().IsConfirmed() {
+		t.Errorf("the step waits for %.4s, although every member has been reachable", service.ListUnawareMembers())
+	}
+}
+
+func TestUndialableMemberDialsAJoinerThatActivatedDuringItsSilence(t *testing.T) {
+	n := startTestNetwork(t, 40)
+	newcomer := n.addNewcomer(5)
+	n.scheduler.RunFor(time.Second)
+	service := n.services[newcomer]
+	// The members that the newcomer displaces send it no heartbeat.
+	affected := n.listIndexes(findAffected(service.GetLocalState().View, service.position), true)
+	undialable := affected[:maxUnreachedCount+3]
+	n.listenAddresses = map[int]string{}
+	for _, index := range undialable {
+		n.listenAddresses[index] = "unpublished"
+		n.restartAfterPowerLoss(index)
+	}
+	n.scheduler.RunFor(8 * time.Second)
+	dialCounts := map[identity.PublicKey]int{}
+	heal := n.isolate(undialable...)
+	n.changeState(newcomer, identity.StateActive)
+	n.scheduler.RunFor(time.Second)
+	n.restartAfterPowerLoss(newcomer) // It loses its connections.
+	n.scheduler.RunFor(time.Second)
+	n.links.Intercept = func(packet *simnet.Packet) {
+		if packet.To == n.keys[newcomer] && packet.Request == nil {
+			dialCounts[packet.From]++
+		}
+	}
+	heal()
+	n.scheduler.RunFor(4 * time.Second)
+	for _, index := range undialable {
+		if dialCounts[n.keys[index]] == 0 {
+			t.Errorf("member %d has not dialed the newcomer", index)
+		}
+	}
 }

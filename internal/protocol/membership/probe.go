@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -56,15 +57,28 @@ func mayBeOnAnotherSide(known *identity.Member, isResponsive bool) bool {
 
 // runJoinerDials connects the node to the joining members that may need its confirmation, and have made no progress for a heartbeat interval.
 // A member that accepts no connections keeps its lease on outgoing ones, so it is never evicted, and they would wait for it for ever.
+// Such a joiner may activate on an earlier answer while the node is silent, so the node then also connects to it once it is active.
 func (p *memberProber) runJoinerDials() {
 	var previous []*identity.Member
+	var dialed []placement.Position
 	for {
 		sched.Sleep(p.runtime, getHeartbeatInterval(p.network))
-		joiners := p.publisher.GetLocalState().ListAffectingJoiners()
+		view := p.publisher.GetLocalState().View
+		joiners := view.ListAffectingJoiners()
 		waiting := slices.DeleteFunc(slices.Clone(joiners), func(member *identity.Member) bool {
 			return !slices.Contains(previous, member) || p.client.IsConnected(member)
 		})
-		p.sendToAll(p.client.NewFanout(transport.ClassControl, controlTimeout), waiting, wire.MethodPing.NewRequest())
+		dialed = slices.DeleteFunc(dialed, func(position placement.Position) bool {
+			member := view.GetMember(position)
+			return member == nil || member.State != identity.StateJoining && (member.State != identity.StateActive || p.client.IsConnected(member))
+		})
+		for _, member := range waiting {
+			if !slices.Contains(dialed, member.Position()) {
+				dialed = append(dialed, member.Position())
+			}
+		}
+		activated := slices.DeleteFunc(view.GetMembers(dialed), func(member *identity.Member) bool { return member.State != identity.StateActive })
+		p.sendToAll(p.client.NewFanout(transport.ClassControl, controlTimeout), append(waiting, activated...), wire.MethodPing.NewRequest())
 		previous = joiners
 	}
 }

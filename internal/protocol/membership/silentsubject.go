@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
@@ -13,41 +14,70 @@ import (
 // An active node abstains until every affected member has saved its record, whenever it has activated. Waiting with the activation
 // only ensures that this ends. It does end if each silent member either returns and sends the node a heartbeat, or is evicted without its vote.
 
-// mayActivateWithout reports whether each of silent has this node on its panel after the activation, and can be evicted without any newcomer.
+// mayActivateWithout reports whether each of silent can be evicted without any newcomer, and has answered an earlier round or has this node
+// on its panel after the activation. Some member is always paused, so the answers need not be simultaneous. But they do not show
+// that a member still runs: after a loss, all the newcomers that were waiting would otherwise activate, and could block its eviction.
 func (a *activator) mayActivateWithout(view *View, silent []*identity.Member) bool {
-	if len(silent) > maxUnreachedCount {
+	unanswered := a.listUnanswered(silent)
+	isDisplaced := func(member *identity.Member) bool { // One that accepts no connections would not dial an active node.
+		return !slices.Contains(memberview.SelectPanel(view.GetActiveRing(), member.Position()), a.position)
+	}
+	isUnevictable := func(member *identity.Member) bool {
+		return member.Position() == a.attempt.unevictable && a.runtime.Now() < a.attempt.pollAt
+	}
+	if len(unanswered) > maxUnreachedCount || slices.ContainsFunc(unanswered, isDisplaced) || slices.ContainsFunc(silent, isUnevictable) {
 		return false
 	}
-	for _, subject := range silent {
-		panel := memberview.SelectPanel(view.GetActiveRing(), subject.Position())
-		if !slices.Contains(panel, a.position) { // A displaced member that accepts no connections would not dial an active node.
-			return false
-		}
-		if !lease.IsEvictableBy(a.countPossibleSigners(view, subject), len(panel)) {
-			return false
-		}
+	const panelSize = quorum.PanelSize // A smaller network relies on a survey.
+	// A member that has answered lately has also sent heartbeats, so its signers are witnesses.
+	subject := a.findUnevictable(view, silent, func(subject *identity.Member, signerCount int) bool {
+		return lease.IsEvictableBy(signerCount, panelSize) || !slices.Contains(unanswered, subject) && memberview.IsEvictionQuorum(signerCount, panelSize)
+	})
+	if subject != nil {
+		a.attempt.unevictable, a.attempt.pollAt = subject.Position(), a.runtime.Now().Add(getHeartbeatInterval(a.network))
 	}
-	return true
+	return subject == nil
 }
 
-// countPossibleSigners counts the members that stay on the panel of subject once every joining member is active, are confirmed, and find subject silent too.
-func (a *activator) countPossibleSigners(view *View, subject *identity.Member) (signerCount int) {
-	fanout := a.client.NewFanout(transport.ClassControl, controlTimeout)
-	request := wire.Encode(wire.MethodConfirmSilence, &wire.ConfirmSilence{Subject: subject.Position()})
-	for _, member := range view.GetMembers(memberview.SelectPanel(view.GetFutureRing(), subject.Position())) {
-		if member.State == identity.StateActive {
-			fanout.Send(member, request)
+// listUnanswered returns those of members that have answered no round of MayActivate within a departure timeout.
+func (a *activator) listUnanswered(members []*identity.Member) []*identity.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member *identity.Member) bool {
+		answeredAt, found := a.attempt.answeredAt[member.Position()]
+		return found && a.runtime.Now().Sub(answeredAt) < a.network.DepartureTimeout()
+	})
+}
+
+// findUnevictable returns one of subjects with too few possible signers for isEvictable, or nil. Those are the members that stay on its panel
+// once every joining member is active, are confirmed, and find it silent too.
+func (a *activator) findUnevictable(view *View, subjects []*identity.Member, isEvictable func(subject *identity.Member, signerCount int) bool) *identity.Member {
+	fanout, signerCounts := a.client.NewFanout(transport.ClassControl, controlTimeout), make([]int, len(subjects))
+	candidates := make([][]*identity.Member, len(subjects))
+	for index, subject := range subjects {
+		candidates[index] = slices.DeleteFunc(view.GetMembers(memberview.SelectPanel(view.GetFutureRing(), subject.Position())), func(member *identity.Member) bool {
+			return member.State != identity.StateActive
+		})
+		if !isEvictable(subject, len(candidates[index])) {
+			return subject
 		}
 	}
-	for {
-		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
-		if !ok {
-			return signerCount
-		}
-		if reply.GetStatus() == wire.StatusOK {
-			signerCount++
+	for index, subject := range subjects {
+		request := wire.Encode(wire.MethodConfirmSilence, &wire.ConfirmSilence{Subject: subject.Position()})
+		for _, member := range candidates[index] {
+			fanout.SendWithID(int32(index), member, request)
 		}
 	}
+	for index, subject := range subjects {
+		for !isEvictable(subject, signerCounts[index]) {
+			reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
+			if !ok {
+				return subject
+			}
+			if reply.GetStatus() == wire.StatusOK {
+				signerCounts[reply.RequestID]++
+			}
+		}
+	}
+	return nil
 }
 
 // handleConfirmSilence answers wire.MethodConfirmSilence.
