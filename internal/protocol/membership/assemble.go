@@ -50,7 +50,7 @@ func assembleService(config Config) *Service {
 		heartbeatSignal: runtime.NewSignal(), coverageSignal: runtime.NewSignal(),
 	}
 	*gossip = gossiper{
-		nodeContext: node, publisher: publisher,
+		nodeContext: node, publisher: publisher, confirmation: confirmation,
 		signal: runtime.NewSignal(), delayedSignal: runtime.NewSignal(),
 	}
 	*ledgers = ledgerUpdater{

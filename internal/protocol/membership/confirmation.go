@@ -34,6 +34,14 @@ type confirmationState struct {
 	laterActivations []placement.Position
 	// abstainingUntil is when the last leases end that rest on members which this node's activation displaced from panels.
 	abstainingUntil sched.Instant
+	// roundRecord is the node's record in the running round, or nil. It needs no mutex.
+	roundRecord atomic.Pointer[identity.Member]
+}
+
+// isAskingPromptly reports whether no round for an earlier record delays the requests to confirm self.
+func (c *confirmationState) isAskingPromptly(self *identity.Member) bool {
+	running := c.roundRecord.Load()
+	return running == nil || running == self
 }
 
 // noteMember is for a record that supersedes previous while the node's activation is unconfirmed. The caller holds mutex.
@@ -114,6 +122,8 @@ func (c *confirmer) runConfirmationRound(previous *confirmationRound) *confirmat
 	localState := c.publisher.GetLocalState()
 	c.confirmation.confirming = localState.Unconfirmed
 	c.mutex.Unlock()
+	c.confirmation.roundRecord.Store(localState.Self)
+	defer c.confirmation.roundRecord.Store(nil)
 	round := confirmationRound{localState: localState, replies: previous.selectValidReplies(localState.View)}
 	if localState.IsActivationUnconfirmed && localState.ActiveCount > quorum.PanelSize+1 {
 		round.affected = c.listAffected()

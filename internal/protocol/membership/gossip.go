@@ -40,7 +40,8 @@ const (
 // gossiper spreads new member records.
 type gossiper struct {
 	*nodeContext
-	publisher *localStatePublisher
+	publisher    *localStatePublisher
+	confirmation *confirmationState
 
 	// signal wakes runGossip, and delayedSignal does so after the delay of a distant record.
 	signal, delayedSignal sched.Signal
@@ -117,21 +118,33 @@ func (g *gossiper) pushAnnouncements() {
 	g.pushMembers(targets, announcements)
 }
 
-// listConcerned returns the members whose groups announced may change. A step of a join concerns only those near the keys that it adds.
+// listConcerned returns the members whose groups announced may change, and that get it in no other way.
+// A step of a join concerns only those near the keys that it adds.
 func (g *gossiper) listConcerned(view *View, announced *identity.Member) (concerned []*identity.Member) {
 	var added record.RangeSet
-	if previous := g.announcedSelf; announced.Position() == g.position {
-		if g.announcedSelf = *announced; previous.Incarnation == announced.Incarnation && previous.State == announced.State {
-			added = announced.Reach.Subtract(previous.Reach)
-		}
+	isSameTenure := announced.Position() == g.position && g.announcedSelf.Incarnation == announced.Incarnation && g.announcedSelf.State == identity.StateJoining
+	previousReach := g.announcedSelf.Reach
+	if announced.Position() == g.position {
+		g.announcedSelf = *announced
+	}
+	if isSameTenure && announced.State == identity.StateJoining {
+		added = announced.Reach.Subtract(previousReach)
 	}
 	if len(added) == 0 {
-		return view.ListRingNeighbors(announced, announcedNeighborCount)
+		concerned = view.ListRingNeighbors(announced, announcedNeighborCount)
+		if isSameTenure && announced.State == identity.StateActive && len(view.Retained.Subtract(previousReach)) == 0 {
+			return drawSample(g.runtime, concerned, maxBurstCount) // It changes no group, so it can share the messages of the relays.
+		}
+		return concerned
 	}
+	var confirming []*identity.Member
 	for cell := range view.Ring.SplitCells(added) {
 		concerned = memberview.AppendDistinct(concerned, view.ListNearby(cell.Range.First, nil)...)
+		if cell.Group.Contains(g.position) && g.confirmation.isAskingPromptly(announced) {
+			confirming = memberview.AppendDistinct(confirming, view.GetMembers(cell.Group)...)
+		}
 	}
-	return concerned
+	return slices.DeleteFunc(concerned, func(member *identity.Member) bool { return slices.Contains(confirming, member) })
 }
 
 // relayOutbox reports whether there was any record to relay.
