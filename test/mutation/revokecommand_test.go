@@ -27,7 +27,7 @@ func init() {
 			{"protocol/membership/panelsync.go", "exchange(member)", "member != nil"},
 		}},
 		{"the gateway ignores disputed evictions", detectByTest("protocol/membership", "TestSyncMembersWaitsForDisputedEvictions"), []edit{
-			{"protocol/membership/exchange.go", "e.isPendingEviction(member)", "false"},
+			{"protocol/membership/exchangerun.go", "r.isPendingEviction(member)", "false"},
 		}},
 		{"earlier revocations are not sent", detectByTest("cli/authority", "TestUndeliveredRevocationsAreListedAndChecked"), []edit{
 			{"cli/authority/revoke.go", "delivered[revocation.Position()] != revocation.Signature", "false"},
