@@ -32,6 +32,4 @@ See [k133-failed-audits.md](k133-failed-audits.md).
 ## K137: false alarms
 
 - **A pause reported a failed disk.** Fixed: `TestPausedProcessIsNoHang`.
-- **One blocked cell fails `/readyz`. Cause.** Readiness is the status's `voting`, which is false while any cell catches up (`node/status.go`), although votes are per cell. A cell with under 3 other sources cannot finish.
-- **State.** Open. A rolling upgrade waits for `/readyz`, so a fix must tell a blocked cell from one that is still catching up.
-- **Test.** `TestKnownBugOneBlockedCellMakesANodeUnready`: a node gives the fifth receipt of an upload, and is not ready. A restart without other faults is the control.
+- **One blocked cell failed `/readyz`.** [Fixed](k137-blocked-cell-and-early-advice.md).

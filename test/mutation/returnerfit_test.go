@@ -4,7 +4,7 @@ func init() {
 	registerMutations("voting", []mutation{
 		{"returner must fit its whole share", detectByTest("testing/sim", "TestReturnerWithMostOfAnOversizedShareBecomesActive"), []edit{{"protocol/replication/joinfit.go", "!j.mayJoinFull()", "true"}}},
 		{"canceled leaver must fit its whole share", detectByTest("testing/sim", "TestFullMembersBecomeActiveAfterCanceledLeaves"), []edit{{"protocol/replication/joinfit.go", "!j.mayJoinFull()", "(self.Incarnation == 0 || !j.mayJoinFull())"}}},
-		{"join copies before its share is measured", detectByTest("testing/sim", "TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured"), []edit{{"protocol/replication/joinfit.go", "len(j.measuring) > 0 {", "len(j.measuring) > 0 {\nreturn true"}}},
+		{"join copies before its share is measured", detectByTest("testing/sim", "TestSmallNewcomerCopiesNothingBeforeItsShareIsMeasured"), []edit{{"protocol/replication/joinfit.go", "j.measuringCount, s.CapacityBytes) {", "j.measuringCount, s.CapacityBytes) {\nreturn true"}}},
 		{"unanswered measurement admits a small newcomer", detectByTest("testing/sim", "TestUnansweredMeasurementAdmitsNoSmallNewcomer"), []edit{{"protocol/replication/joinfit.go", "if !isKnown {", "if !isKnown && false {"}}},
 		{"the first answer decides the share", detectByTest("testing/sim", "TestFalseSizesDelayNoJoin"), []edit{{"protocol/replication/join.go", "minAnswerCount = 2", "minAnswerCount = 1"}}},
 		{"a group of three must give two sizes", detectByTest("testing/sim", "TestJoinersMeasureAGroupOfThree"), []edit{

@@ -139,6 +139,8 @@ type Status struct {
 	State         identity.State          `json:"state"`
 	// Voting is true if the node is active, holds a lease with support (see membership.LocalState.HasSupport), has caught up and has a working disk.
 	Voting bool `json:"voting"`
+	// IsCatchUpBlocked is true if Voting is false only for cells of which too many holders do not respond. The node votes in its other cells.
+	IsCatchUpBlocked bool `json:"catch_up_blocked,omitempty"`
 	// NotVotingReason is set whenever Voting is false.
 	NotVotingReason string `json:"not_voting_reason,omitempty"`
 	// LacksLease is true if the node holds no lease, even if NotVotingReason names another cause.
@@ -152,6 +154,8 @@ type Status struct {
 	Synchronized bool `json:"synchronized"`
 	// NotSynchronizedReason is set whenever Synchronized is false.
 	NotSynchronizedReason string `json:"not_synchronized_reason,omitempty"`
+	// AwaitedMembers has up to 64 members for which the copies of a join or the comparisons of incomplete cells wait.
+	AwaitedMembers []BlockingMember `json:"awaited_members,omitempty"`
 
 	Responsibility    record.RangeSet `json:"responsibility"`
 	ActiveMemberCount int             `json:"active_member_count"`
@@ -194,6 +198,9 @@ type Status struct {
 	// Alarms are conditions that need an operator, such as a failed disk or possible data loss.
 	Alarms []string `json:"alarms"`
 }
+
+// IsReady reports whether the node should get requests, and a rolling restart may go on to the next one.
+func (s Status) IsReady() bool { return s.Voting || s.IsCatchUpBlocked }
 
 // Counters are totals since the process started.
 type Counters struct {

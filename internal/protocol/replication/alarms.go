@@ -99,8 +99,20 @@ func (s *alarmSet) listTexts() (texts []string) {
 // maxAlarmRangeCount bounds the ranges that an alarm names.
 const maxAlarmRangeCount = 32
 
+// mayBeSlow reports whether the member of evicted was evicted less than a departure timeout ago. An overloaded one returns by itself.
+func (s *alarmSet) mayBeSlow(evicted voting.Tenure) bool {
+	member := s.Membership.FindMember(evicted.Position)
+	return member != nil && member.State != identity.StateRevoked && s.Membership.GetRecordAge(evicted.Position) < s.Network.DepartureTimeout()
+}
+
 // describeMissingHolders names the evicted members of keys, and for retired ones every alarmed range.
+// It does not advise to accept a loss, which cannot be undone, while one of them may be slow.
 func (s *alarmSet) describeMissingHolders(keys record.Range, evicted []voting.Tenure) string {
+	if index := slices.IndexFunc(evicted, s.mayBeSlow); index >= 0 {
+		return fmt.Sprintf("possible data loss: evicted members may have the only copies of records with keys from %s to %s; "+
+			"a read that finds no copy there is unavailable until they return; member %s was evicted recently and may only be slow, "+
+			"so the node's status names a remedy only after %v", keys.First, keys.Last, evicted[index].Position, s.Network.DepartureTimeout())
+	}
 	isRetired := func(tenure voting.Tenure) bool { return s.Membership.ResolveTenure(tenure).IsMarker() }
 	named := slices.DeleteFunc(slices.Clone(evicted), isRetired)
 	if len(named) == len(evicted) {

@@ -27,6 +27,7 @@ type comparisonService struct {
 	admission   *admissionWindow
 	slots       transferSlots
 	stalls      stallTracker
+	attempts    attemptTable
 	agreements  agreementTable
 	differences differenceSet
 	// repairSignal wakes the repair task, and pauseSignal the periodic check.

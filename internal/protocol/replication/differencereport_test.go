@@ -29,7 +29,7 @@ func TestSampleEndsNoPeriodicCheckOfARecentWrite(t *testing.T) {
 			c.groupID = c.cell.Group.ComputeID()
 			for _, position := range c.cell.Group[1:voting.SampleSize] {
 				answer := &wire.SummaryAnswer{Report: voting.Report{Disk: voting.DiskComplete}, Parts: []wire.Summary{s.summarizeCell(record.FullRange)}}
-				c.answers = append(c.answers, sourceAnswer{&identity.Member{Certificate: identity.Certificate{Position: position}}, answer})
+				c.answers = append(c.answers, sourceAnswer{member: &identity.Member{Certificate: identity.Certificate{Position: position}}, answer: answer})
 			}
 			c.noteAgreement(true)
 			if actual := s.isAgreed(s.agreements.takeAll(), record.FullRange, c.groupID); actual == hasWrite {

@@ -52,7 +52,8 @@ type join struct {
 	changed     sched.Signal
 	results     *sched.Queue[pieceResult]
 	plan        joinPlan
-	steppedAt   sched.Instant
+	// steppedAt is the time of the last step, and progressedAt that of the last finished piece. Both begin as startedAt.
+	steppedAt, progressedAt sched.Instant
 
 	// future is the node's range in view once every joining member is active.
 	view   *membership.View
@@ -72,8 +73,8 @@ type join struct {
 	// restartAt, unless zero, is when the node measures its share again, because that is unknown or too large.
 	restartAt     sched.Instant
 	hasCheckedFit bool
-	// unansweredCount is the number of pieces whose size no member has reported.
-	unansweredCount int
+	// unansweredCount is the number of pieces whose size no member has reported, and measuringCount that of the pieces in measuring.
+	unansweredCount, measuringCount int
 }
 
 // Joiner copies the range of a joining node, and takes it over in steps.
@@ -83,7 +84,6 @@ type Joiner struct {
 	summaries   *summary.Batcher
 	comparisons *comparisonService
 	deferrals   *deferralService
-	rankMembers func([]*identity.Member) (ranked []*identity.Member, connectedCount int)
 }
 
 // runJoin takes over the node's range step by step whenever the node is joining.
@@ -96,7 +96,7 @@ func (s *Joiner) runJoin() {
 			current = nil
 		} else if current == nil || current.incarnation != localState.Self.Incarnation || current.restartAt != 0 && now >= current.restartAt {
 			current = &join{
-				service: s, incarnation: localState.Self.Incarnation, startedAt: now, changed: changed,
+				service: s, incarnation: localState.Self.Incarnation, startedAt: now, steppedAt: now, progressedAt: now, changed: changed,
 				results: sched.NewQueue[pieceResult](s.Runtime), plan: joinPlan{fixedStepBytes: s.Options.StepBytes},
 				backoff: sched.Backoff{First: firstSyncRetryDelay, Max: s.getMaxRetryDelay()},
 			}
@@ -150,12 +150,16 @@ func (j *join) advance(localState *membership.LocalState, now sched.Instant) {
 	cellBytes := j.estimateCellBytes()
 	j.plan.memberCount = view.ActiveCount
 	j.plan.isCenterOnly = now.Sub(localState.LeasedAt) < waveDelay && (len(j.measuring) > 0 || j.plan.hasCenterPiece())
-	for _, started := range j.plan.startPieces(func(keys record.Range) bool { return missing.Covers(keys) && view.Ring.FindCell(keys).Range == keys }) {
-		s.Runtime.Go(func() { j.copyPiece(view.Ring.FindCell(started.keys), started, cellBytes) })
+	pieces := j.plan.startPieces(func(keys record.Range) bool { return missing.Covers(keys) && view.Ring.FindCell(keys).Range == keys })
+	// A congested node admits only some of them at a time. Adjacent ones share their requests.
+	slices.SortFunc(pieces, func(a, b piece) int { return a.keys.First.Compare(b.keys.First) })
+	for _, started := range pieces {
+		s.Runtime.Go(func() { j.copyPiece(view, started, cellBytes) })
 	}
 	j.measureKeys(view, missing.Subtract(j.plan.keys).Subtract(j.measuring).Subtract(j.failed))
-	isStepEarly := j.plan.isStepMostlyFetched() && s.Options.StepBytes == 0 && now.Sub(max(j.steppedAt, j.startedAt)) < minCopyStepInterval
-	if j.plan.isStepFull() && !isStepEarly || len(j.plan.running) == 0 || j.pollCount == 0 && len(j.stale.Subtract(self.Reach)) > 0 {
+	// In a congestion every piece is slow.
+	isIdle := len(j.plan.running)+len(j.measuring)+len(j.failed) == 0 || j.plan.isStalled(now.Sub(j.progressedAt)-s.Client.GetRetryDelay())
+	if j.plan.isStepFull() && !j.plan.isStepPremature(now.Sub(j.steppedAt)) || isIdle || j.pollCount == 0 && len(j.stale.Subtract(self.Reach)) > 0 {
 		j.publishStep(self)
 	}
 	j.pollForShortcuts(view, now)
@@ -203,6 +207,7 @@ func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
 			order = ring.FindPhase(future.Range.First)
 		}
 		for cell := range view.Ring.SplitCells(record.RangeSet{future.Range}) {
+			j.measuringCount++
 			s.Runtime.Go(func() {
 				measured, local := piece{keys: cell.Range, order: order}, wire.Summary{}
 				local.Count, local.Bytes = s.Store.CountRange(cell.Range)
@@ -214,10 +219,14 @@ func (j *join) measureKeys(view *membership.View, keys record.RangeSet) {
 	}
 }
 
-func (j *join) copyPiece(cell placement.Cell, started piece, cellBytes int64) {
-	event := pieceDeferred
+func (j *join) copyPiece(view *membership.View, started piece, cellBytes int64) {
+	cell, event := view.Ring.FindCell(started.keys), pieceDeferred
 	if 2*started.lackingBytes <= started.bytes || !j.service.deferrals.tryDeferCell(cell, cellBytes) {
-		event = j.service.comparisons.copyCell(cell)
+		var sample []*identity.Member
+		if started.lackingBytes <= smallDifferenceBytes { // A larger transfer is faster from more sources.
+			sample = j.service.selectNearestMembers(view, cell, voting.SampleSize)
+		}
+		event = j.service.comparisons.copyCell(cell, sample)
 	}
 	j.reportResult(started, event)
 }
@@ -244,14 +253,14 @@ func (j *join) collectResults(now sched.Instant) {
 				j.measured, j.measuredBytes = j.measured.Add(keys), j.measuredBytes+result.piece.bytes
 			}
 			j.plan.addPiece(result.piece)
-			j.measuring = j.measuring.Subtract(record.RangeSet{keys})
+			j.measuring, j.measuringCount = j.measuring.Subtract(record.RangeSet{keys}), j.measuringCount-1
 		case piecePolled:
 			j.pollCount--
 		case pieceStale:
 			j.stale = j.stale.Add(keys)
 		case pieceCopied, pieceDeferred, pieceFull:
 			j.plan.finishPiece(result.piece, result.event == pieceCopied)
-			j.copied = j.copied.Add(keys)
+			j.copied, j.progressedAt = j.copied.Add(keys), now
 			j.backoff.Reset()
 		case pieceFailed:
 			if j.plan.finishPiece(result.piece, false); len(j.failed) == 0 {
@@ -294,8 +303,7 @@ func (j *join) takeOver(self *identity.Member, reach record.RangeSet) bool {
 
 // measureCell returns the count and size of the records in cell according to up to 3 members, or zero and pieceUnanswered.
 func (s *Joiner) measureCell(view *membership.View, cell placement.Cell) (wire.Summary, pieceEvent) {
-	members, _ := s.rankMembers(view.GetMembers(cell.Group))
-	members = members[:min(len(members), quorum.Intersecting)]
+	members := s.selectNearestMembers(view, cell, quorum.Intersecting)
 	results, query := sched.NewQueue[summary.Result](s.Runtime), wire.SummaryQuery{Range: cell.Range}
 	for _, member := range members {
 		s.summaries.Request(member, query, results.Push)

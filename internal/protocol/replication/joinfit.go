@@ -33,6 +33,18 @@ func (p *joinPlan) estimateShareBytes(unansweredCount int) (shareBytes float64, 
 	return shareBytes, true
 }
 
+// isClearFit reports whether the share fits into capacityBytes with a margin, without waiting for the last pendingCount pieces.
+// Some members are always paused. Those pieces must be few, and count as twice the average.
+func (p *joinPlan) isClearFit(unansweredCount, pendingCount int, capacityBytes int64) bool {
+	const maxPendingDivisor = 8
+	pieceCount := len(p.queued) + len(p.running)
+	if maxPendingDivisor*pendingCount > pieceCount {
+		return false
+	}
+	shareBytes, isKnown := p.estimateShareBytes(unansweredCount)
+	return isKnown && shareBytes*float64(pieceCount+2*pendingCount) <= float64(capacityBytes)*float64(pieceCount)
+}
+
 // checkFit reports whether the join may go on. In a network that states no standard capacity, a node whose measured share exceeds
 // its capacity enters no group: it could never become active, and would refuse every write in the groups that it had entered.
 // A node for which mayJoinFull holds is exempt, whatever has made it join again.
@@ -41,7 +53,8 @@ func (j *join) checkFit(self *identity.Member, now sched.Instant) bool {
 	if s.Network.StandardCapacityBytes > 0 || j.hasCheckedFit || len(self.Reach) > 0 || j.view == nil {
 		return j.restartAt == 0
 	}
-	if len(j.measuring) > 0 { // A finished piece would be missing from the estimate, and a step would skip the check.
+	// A finished piece would be missing from the estimate, and a step would skip the check.
+	if len(j.measuring) > 0 && !j.plan.isClearFit(j.unansweredCount, j.measuringCount, s.CapacityBytes) {
 		return false
 	}
 	j.hasCheckedFit = true

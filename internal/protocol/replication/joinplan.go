@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -20,12 +21,19 @@ const (
 	// Every member receives every step. A join has stepDeliveryCount divided by the member count steps, from minStepCount to maxStepCount.
 	stepDeliveryCount          = 160_000
 	minStepCount, maxStepCount = 4, 32
+	// For the same reason, a step needs stepBytesPerMember for each member, unless it follows the last one by stepIntervalPerMember for each.
+	stepBytesPerMember    = 1 << 20
+	stepIntervalPerMember = 30 * time.Millisecond
+	// A join that waits for its last pieces takes the others over after stallDelayPerMember for each member, or maxStallDelay.
+	stallDelayPerMember = 10 * time.Millisecond
+	maxStallDelay       = 4 * time.Second
 
 	// copyWindowBytes is what the running pieces may lack together. It keeps the downloader's queue full while further pieces are compared.
 	copyWindowBytes = 32 << 20
 	// minRunningCount pieces run whatever they lack, so that a copy has enough sources to fill a lossy link.
 	minRunningCount = 12
-	maxRunningCount = 512
+	// maxRunningCount covers the pieces of a node on 32 rings, which share their requests only if they start together.
+	maxRunningCount = 1024
 
 	// centerOrder is the order of the pieces at the node's own positions.
 	centerOrder = -1
@@ -167,6 +175,21 @@ func (p *joinPlan) isStepFull() bool {
 	isReturnDone := !p.isStepMostlyFetched() && p.unpublishedBytes >= minStepBytes &&
 		!slices.ContainsFunc(p.running, piece.isMostlyHeld) && !slices.ContainsFunc(p.queued, piece.isMostlyHeld)
 	return isNearEnd || isReturnDone || p.fetchedBytes >= defaultStepBytes || p.unpublishedBytes >= p.computeStepShare()
+}
+
+// isStepPremature reports whether a step, sinceStep after the last one, would cost the members more than it gains.
+func (p *joinPlan) isStepPremature(sinceStep time.Duration) bool {
+	if p.fixedStepBytes > 0 {
+		return false
+	}
+	isSmall := p.unpublishedBytes < min(int64(p.memberCount)*stepBytesPerMember, defaultStepBytes)
+	return isSmall && sinceStep < time.Duration(p.memberCount)*stepIntervalPerMember || p.isStepMostlyFetched() && sinceStep < minCopyStepInterval
+}
+
+// isStalled reports whether the join waits for members instead of a transfer, sinceProgress after it last finished a piece.
+func (p *joinPlan) isStalled(sinceProgress time.Duration) bool {
+	_, lackingBytes := sumPieces(p.running)
+	return lackingBytes <= smallDifferenceBytes && sinceProgress >= min(time.Duration(p.memberCount)*stallDelayPerMember, maxStallDelay)
 }
 
 // isStepMostlyFetched reports whether the node lacked most of what it has copied since finishStep.

@@ -26,8 +26,10 @@ type comparison struct {
 	service *comparisonService
 	// localState is from before the first request.
 	localState *membership.LocalState
-	cell       placement.Cell
-	groupID    placement.GroupID
+	// epoch is from before the request of every answer, which includes the kept ones of earlier attempts.
+	epoch   voting.Epoch
+	cell    placement.Cell
+	groupID placement.GroupID
 	// matchedView is the latest view in which cell was found to have its group.
 	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
@@ -63,7 +65,11 @@ type comparison struct {
 type sourceAnswer struct {
 	member *identity.Member
 	answer *wire.SummaryAnswer
+	// epoch is from before the request.
+	epoch voting.Epoch
 }
+
+func (a sourceAnswer) omitsEvictions() bool { return a.answer.Report.Nearby.IsOmitted }
 
 // newComparison returns nil if cell no longer has its group, or the node has no lease.
 func (s *comparisonService) newComparison(cell placement.Cell, class transport.Class) *comparison {
@@ -72,7 +78,7 @@ func (s *comparisonService) newComparison(cell placement.Cell, class transport.C
 	if _, isSameGroup := localState.MatchGroup(cell.Range, groupID); !isSameGroup || !localState.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &comparison{service: s, localState: localState, cell: cell, groupID: groupID, matchedView: localState.View, ownReport: report}
+	c := &comparison{service: s, localState: localState, epoch: localState.Ledger.GetEpoch(), cell: cell, groupID: groupID, matchedView: localState.View, ownReport: report}
 	c.denied, c.unreadable = map[*identity.Member][]record.Key{}, map[*identity.Member][]record.Key{}
 	c.fetcher = s.intake.newFetcher(class, cell.Range, c.listUnasked(localState.GetMembers(cell.Group)))
 	return c
@@ -101,13 +107,14 @@ func (s *comparisonService) compareCell(cell placement.Cell, sample []*identity.
 }
 
 // copyCell fetches a cell that the node is about to take over, and returns pieceCopied, pieceFull or pieceFailed. Any number of calls may run at a time.
-func (s *comparisonService) copyCell(cell placement.Cell) pieceEvent {
+// sample is nil, or the members to ask first.
+func (s *comparisonService) copyCell(cell placement.Cell, sample []*identity.Member) pieceEvent {
 	defer s.admission.admitComparison(voting.StateOutside)()
 	c := s.newComparison(cell, transport.ClassHandoff)
 	if c == nil {
 		return pieceFailed
 	}
-	c.isCopy = true
+	c.isCopy, c.sample = true, sample
 	if len(c.fetcher.sources) > 0 {
 		// The member that this node displaces has to read the cell anyway, for its audit.
 		c.fetcher.preferred = slices.MaxFunc(c.fetcher.sources, func(a, b *identity.Member) int {
@@ -173,16 +180,18 @@ func (c *comparison) askForOmittedEvictions() {
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1, NeedsEveryEviction: true}
 	results := sched.NewQueue[summary.Result](c.service.Runtime)
 	for index, earlier := range c.answers {
-		if !earlier.answer.Report.Nearby.IsOmitted {
+		if !earlier.omitsEvictions() {
 			continue
 		}
 		c.service.summaries.RequestImmediately(earlier.member, query, results.Push)
 		result, _ := results.Pop(sched.Forever)
-		replacement := sourceAnswer{earlier.member, result.Answer}
+		replacement := sourceAnswer{earlier.member, result.Answer, earlier.epoch}
 		if !c.trySource(replacement) {
 			break
 		}
-		c.answers[index] = replacement
+		if c.answers[index] = replacement; replacement.omitsEvictions() { // Its table is not current, so rule 3 cannot hold.
+			break
+		}
 	}
 }
 
@@ -248,7 +257,7 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 			c.fetcher.observeReply(result.Reply)
 		}
 		probeGroup(result.Answer)
-		results.Push(sourceAnswer{result.Reply.Peer, result.Answer})
+		results.Push(sourceAnswer{result.Reply.Peer, result.Answer, c.localState.Ledger.GetEpoch()})
 	}
 	var pending []*identity.Member
 	sendQueries := func(candidates []*identity.Member) {
@@ -302,6 +311,9 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 		} else if addSource(result) && !c.hasAskedNearby && outcome != voting.OutcomeComplete { // The nearby members matter only all together.
 			outcome = c.evaluateOutcome()
 		}
+	}
+	if len(c.answers) < len(c.asked) && c.hasAskedNearby && c.evaluateOutcome() != voting.OutcomeComplete {
+		c.addKeptAnswers()
 	}
 	if c.isNearbyCovered() && c.evaluateOutcome() != voting.OutcomeComplete {
 		c.askForOmittedEvictions()
@@ -401,12 +413,12 @@ func (s *comparisonService) hasRecords(keys []record.Key) bool {
 // applyVerdict publishes the result of the comparison.
 func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
-	finished := voting.Comparison{Keys: keys, Epoch: c.localState.Ledger.GetEpoch(), Outcome: verdict.Outcome}
+	finished := voting.Comparison{Keys: keys, Epoch: c.epoch, Outcome: verdict.Outcome}
 	finished.IsActive = c.localState.Self.GetState() == identity.StateActive
 	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.localState.Self.Position())
 	finished.LacksOnlySpace = verdict.Outcome == voting.OutcomeComplete && c.fetcher.isFull
-	if verdict.Outcome == voting.OutcomeIncomplete && !c.isCopy {
-		s.stalls.noteUndecided(c.cell, listAwaited(verdict))
+	if c.noteAttempt(verdict); !c.isCopy {
+		s.stalls.noteVerdict(c.cell, verdict, slices.DeleteFunc(slices.Clone(c.asked), c.isSource))
 	}
 	isExhaustive := c.sample == nil && verdict.Outcome != voting.OutcomeFailed && len(c.answers) == len(c.asked) && !c.fetcher.isStopped()
 	s.unfetchable.Update(keys, c.fetcher.unfetched, isExhaustive, s.Membership.GetLocalState().Retained)

@@ -87,6 +87,8 @@ type repairScheduler struct {
 	firstRetries, completeRetries retryQueue
 	// undecidedRetries has the keys that vote, and wait for other members to vote absent. Each attempt asks every nearby member.
 	undecidedRetries retryQueue
+	// unconfirmedRetries has those that no comparison can complete before their confirmation.
+	unconfirmedRetries retryQueue
 	// stalled has the undecided keys that wait for a change, at most until stallCheckAt.
 	stalled      record.RangeSet
 	stallCheckAt sched.Instant
@@ -116,6 +118,7 @@ func (s *comparisonService) runRepair() {
 		completeRetries: retryQueue{backoff: sched.Backoff{First: minComparisonInterval, Max: s.Network.DepartureTimeout()}},
 	}
 	r.undecidedRetries.backoff = sched.Backoff{First: 4 * firstSyncRetryDelay, Max: max(s.getMaxRetryDelay(), 2*minComparisonInterval)}
+	r.unconfirmedRetries.backoff = sched.Backoff{First: s.Network.LeaseDuration() / 2, Max: s.Network.LeaseDuration() / 2}
 	r.missed.backoff = r.completeRetries.backoff
 	r.displaced.backoff = sched.Backoff{First: minComparisonInterval, Max: minComparisonInterval}
 	for {
@@ -156,7 +159,11 @@ func (r *repairScheduler) scheduleRetry(keys record.Range) {
 		r.completeRetries.add(s.Runtime, keys)
 		return
 	case voting.StateIncomplete:
-		r.undecidedRetries.add(s.Runtime, keys)
+		if r.unconfirmed.Covers(keys) {
+			r.unconfirmedRetries.add(s.Runtime, keys)
+		} else {
+			r.undecidedRetries.add(s.Runtime, keys)
+		}
 	default:
 		r.firstRetries.add(s.Runtime, keys)
 	}
@@ -178,6 +185,7 @@ func (r *repairScheduler) runPass(localState *membership.LocalState, now sched.I
 		s.alarms.clearCellAlarm(alarmPossibleLoss, outside)
 		s.alarms.clearCellAlarm(alarmFull, outside)
 		s.shortage.removeObsolete(localState.Retained, now)
+		s.attempts.removeOutside(localState.Retained)
 	}
 	hinted := s.takeHintedKeys()
 	if len(hinted) > 0 {
@@ -185,11 +193,13 @@ func (r *repairScheduler) runPass(localState *membership.LocalState, now sched.I
 		s.stalls.resumeCells(hinted)
 	}
 	r.stalled, r.stallCheckAt = s.stalls.listStalled(localState, now)
+	incomplete := localState.Ledger.ListKeys(voting.StateIncomplete)
 	r.firstRetries.takeDueKeys(now)
 	r.undecidedRetries.takeDueKeys(now)
-	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...)
+	r.unconfirmedRetries.takeDueKeys(now)
+	r.unconfirmedRetries.keys = r.unconfirmedRetries.keys.Intersect(localState.Unconfirmed).Intersect(incomplete)
+	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...).Add(r.unconfirmedRetries.keys...)
 	due = due.Subtract(waiting).Subtract(r.stalled).Subtract(r.listAwaitingConfirmation(localState, now))
-	incomplete := localState.Ledger.ListKeys(voting.StateIncomplete)
 	due = r.limitRings(localState, due, waiting, now)
 	r.collectRequests(localState, hinted, now)
 	fetching := localState.Ledger.ListKeys(voting.StateFetching)
@@ -199,14 +209,14 @@ func (r *repairScheduler) runPass(localState *membership.LocalState, now sched.I
 	if !isPostponed {
 		unresolved = r.takeUnresolvedKeys(localState)
 	}
-	due, sampled := due.Add(unresolved...), fetching.Add(unresolved...).Subtract(s.shortage.listKeys())
+	confirmed := r.unconfirmed.Subtract(localState.Unconfirmed).Subtract(r.running)
+	due, sampled := due.Add(unresolved...), fetching.Add(unresolved...).Add(confirmed.Intersect(incomplete)...).Subtract(s.shortage.listKeys())
 	// A key that is not complete has a comparison ahead of it, but a running one may have begun before the request.
 	if startable := r.requested.Subtract(r.running); len(startable) > 0 && now >= r.requestedAt && !isPostponed {
 		due = due.Add(startable.Intersect(localState.Ledger.ListKeys(voting.StateComplete))...)
 		sampled = sampled.Subtract(startable)
 		r.requested, r.requestedAt = r.requested.Subtract(startable), now.Add(minComparisonInterval)
 	}
-	confirmed := r.unconfirmed.Subtract(localState.Unconfirmed).Subtract(r.running)
 	due, r.unconfirmed = due.Add(confirmed.Intersect(incomplete)...).Subtract(r.running), r.unconfirmed.Subtract(confirmed)
 	r.running, r.previous = r.running.Add(due...), localState
 	r.startComparisons(localState, splitDueKeys(localState.Ring, &localState.Ledger, due), sampled)
@@ -233,7 +243,8 @@ func (r *repairScheduler) limitRings(localState *membership.LocalState, due, wai
 		return due
 	}
 	s, ringCount, slow := r.service, localState.Ring.GetRingCount(), localState.Ledger.ListKeys(voting.StateIncomplete)
-	r.window.roundTrip, r.slowWindow.roundTrip = s.Client.GetRoundTrip(), s.Client.GetRoundTrip()
+	excess := computeExcessRoundTrip(s.Client.GetRoundTrip(), s.Network.LeaseDuration())
+	r.window.excessRoundTrip, r.slowWindow.excessRoundTrip = excess, excess
 	if !localState.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
 	} else if !s.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
@@ -368,7 +379,7 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	if deadline, found := r.previous.Ledger.FindNextDeadline(now); found {
 		next = min(next, deadline)
 	}
-	for _, queue := range []*retryQueue{&r.firstRetries, &r.undecidedRetries, &r.completeRetries, &r.missed, &r.displaced} {
+	for _, queue := range []*retryQueue{&r.firstRetries, &r.undecidedRetries, &r.unconfirmedRetries, &r.completeRetries, &r.missed, &r.displaced} {
 		if len(queue.keys) > 0 {
 			next = min(next, queue.retryAt)
 		}

@@ -19,11 +19,12 @@ const (
 	// A ring with a failed comparison keeps its slot for minSlotDuration. One whose comparisons go on loses it after maxSlotDuration.
 	minSlotDuration = time.Second
 	maxSlotDuration = 4 * time.Second
-	// A round trip above overloadRoundTrip shows that the node or its peers are overloaded. Every ring then keeps its slot for
-	// overloadFactor times the excess, and at most maxOverloadDuration.
-	overloadRoundTrip   = 150 * time.Millisecond
-	overloadFactor      = 10
-	maxOverloadDuration = 15 * time.Second
+	// A round trip above overloadRoundTrip, and above 1/overloadLeaseDivisor of a lease, shows an overload that endangers leases.
+	// Every ring then keeps its slot for overloadFactor times the excess, and at most maxOverloadDuration.
+	overloadLeaseDivisor = 64
+	overloadRoundTrip    = 150 * time.Millisecond
+	overloadFactor       = 10
+	maxOverloadDuration  = 15 * time.Second
 )
 
 // ringWindow limits the rings on which a node catches up at a time.
@@ -37,13 +38,18 @@ type ringWindow struct {
 	selectedCount int
 	// isWithholding reports that the last call of selectKeys left some keys out.
 	isWithholding bool
-	// roundTrip is the current time for a control request. The owner sets it.
-	roundTrip time.Duration
+	// excessRoundTrip is a result of computeExcessRoundTrip. The owner sets it.
+	excessRoundTrip time.Duration
 }
 
 type ringSlot struct {
 	keys     record.Range
 	openedAt sched.Instant
+}
+
+// computeExcessRoundTrip returns by how much roundTrip, the current time for a control request, shows an overload. It is negative without one.
+func computeExcessRoundTrip(roundTrip, leaseDuration time.Duration) time.Duration {
+	return roundTrip - max(overloadRoundTrip, leaseDuration/overloadLeaseDivisor)
 }
 
 // trySelectAll reports whether every ring may start now that a group has been found running. That is so once, and only if the group
@@ -60,7 +66,7 @@ func (w *ringWindow) trySelectAll(ringCount int) bool {
 func (w *ringWindow) selectKeys(now sched.Instant, ringCount int, due, running, failed record.RangeSet) record.RangeSet {
 	w.slots = slices.DeleteFunc(w.slots, func(slot ringSlot) bool {
 		elapsed := now.Sub(slot.openedAt)
-		if elapsed < min(overloadFactor*(w.roundTrip-overloadRoundTrip), maxOverloadDuration) {
+		if elapsed < min(overloadFactor*w.excessRoundTrip, maxOverloadDuration) {
 			return false
 		}
 		isUnfinished := failed.Overlaps(slot.keys) || due.Overlaps(slot.keys)

@@ -12,7 +12,7 @@ import (
 
 func TestRingWindowSlowsDownUnderOverload(t *testing.T) {
 	const ringCount = 8
-	window := ringWindow{roundTrip: overloadRoundTrip + time.Second}
+	window := ringWindow{excessRoundTrip: computeExcessRoundTrip(overloadRoundTrip+time.Second, 5*time.Second)}
 	first := window.selectKeys(0, ringCount, record.RangeSet{record.FullRange}, nil, nil)
 	releaseAt := sched.Instant(0).Add(overloadFactor * time.Second)
 	if early := window.selectKeys(releaseAt-1, ringCount, first.Complement(), nil, nil); len(early) > 0 {

@@ -47,6 +47,31 @@ func (s *comparisonService) selectSamples(localState *membership.LocalState, cel
 	return samples
 }
 
+// selectNearestMembers returns up to count members of the group of cell, which the node is about to enter. It prefers those that respond,
+// then those that have finished their own joins, and then those nearest to the node, which are in most of its other cells too.
+func (c *Config) selectNearestMembers(view *membership.View, cell placement.Cell, count int) []*identity.Member {
+	ownKey, _ := view.Self.Certificate.GetRingPositions().GetKey(placement.FindRingIndex(cell.Range.First, view.Ring.GetRingCount()))
+	members := view.GetMembers(cell.Group)
+	slices.SortFunc(members, func(a, b *identity.Member) int {
+		if a.Certificate.GetRingPositions().IsNearer(ownKey, b.Certificate.GetRingPositions()) {
+			return -1
+		}
+		return 1
+	})
+	var active, joining, unhealthy []*identity.Member
+	for _, member := range members {
+		switch health := c.Client.GetHealth(member); {
+		case health.IsStalled || health.IsSuspect || health.IsLate:
+			unhealthy = append(unhealthy, member)
+		case member.GetState() == identity.StateJoining:
+			joining = append(joining, member)
+		default:
+			active = append(active, member)
+		}
+	}
+	return slices.Concat(active, joining, unhealthy)[:min(count, len(members))]
+}
+
 // getSampleTimeout returns how long a comparison waits for a reply of its sample before it asks the whole group.
 func (s *comparisonService) getSampleTimeout() time.Duration {
 	delay := summary.StragglerDelay + coordinator.DialRoundTripCount*s.Client.GetBaseRoundTrip() + sampleCongestionFactor*s.Client.GetCongestion()
@@ -54,10 +79,10 @@ func (s *comparisonService) getSampleTimeout() time.Duration {
 }
 
 // needsWholeGroup reports whether answer, which may be nil, cannot count towards a complete sample,
-// or shows a difference whose transfer is faster from more sources.
+// or shows a difference whose transfer is faster from more sources. A copy needs only a complete verdict, which the rest of its sample can give.
 func (c *comparison) needsWholeGroup(answer *wire.SummaryAnswer) bool {
 	if answer == nil || !answer.Agrees || !answer.IsWholeCopy() || len(answer.Unfetchable) > 0 {
-		return true
+		return !c.isCopy
 	}
 	_, ownBytes := c.service.Store.CountRange(c.cell.Range)
 	return answer.Parts[0].Bytes-ownBytes > smallDifferenceBytes

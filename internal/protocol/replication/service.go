@@ -100,7 +100,7 @@ func New(dependencies Config) *Service {
 		repairSignal: config.Membership.Subscribe(), pauseSignal: runtime.NewSignal(),
 	}
 	s.deferrals = &deferralService{Config: config, summaries: summaries, comparisons: s.comparisons}
-	s.Joiner = &Joiner{Config: config, alarms: s.alarms, summaries: summaries, comparisons: s.comparisons, deferrals: s.deferrals, rankMembers: s.Reader.RankMembers}
+	s.Joiner = &Joiner{Config: config, alarms: s.alarms, summaries: summaries, comparisons: s.comparisons, deferrals: s.deferrals}
 	s.Replacer = &Replacer{Config: config, intake: s.Intake, summaries: summaries, replacements: replacements, reader: s.Reader}
 	s.Summaries = &SummaryServer{
 		Config: config, alarms: s.alarms, summarizer: s.comparisons.summarizer, unfetchable: unfetchable, comparisons: s.comparisons,

@@ -25,6 +25,13 @@ const (
 	maxAbsentDelay      = 20 * time.Minute
 )
 
+// Before that, and after a failed comparison, a cell that is not complete waits 1/earlyBackoffDivisor of the time since its awaited members
+// last changed, up to 1/earlyLeaseDivisor of a lease. Unlike the delay of a retryQueue, that outlasts the changes of other cells.
+const (
+	earlyBackoffDivisor = 2
+	earlyLeaseDivisor   = 8
+)
+
 // awaitedMember is the state of a member that kept a comparison undecided.
 type awaitedMember struct {
 	position placement.Position
@@ -38,14 +45,14 @@ type undecidedCell struct {
 	group                    placement.GroupID
 	awaited                  []awaitedMember
 	leasedAt, since, retryAt sched.Instant
-	isLossAccepted           bool
+	isLossAccepted, isFailed bool
 }
 
 func (c *undecidedCell) mayAwaitPresentMember() bool {
 	return slices.ContainsFunc(c.awaited, func(awaited awaitedMember) bool { return awaited.record == nil || awaited.record.IsPresent() })
 }
 
-// stallTracker has the cells whose latest comparison was undecided.
+// stallTracker has the cells whose latest comparison was not complete.
 type stallTracker struct {
 	*Config
 	mutex sync.Mutex // protects cells
@@ -69,14 +76,26 @@ func listAwaited(verdict voting.Verdict) []placement.Position {
 	return positions
 }
 
-// noteUndecided records that a comparison of cell waits for the members at positions.
-func (s *stallTracker) noteUndecided(cell placement.Cell, positions []placement.Position) {
-	if len(positions) == 0 { // No change would end the backoff.
+// noteVerdict records the result of a comparison of cell, in which the members of missing were asked and are no sources.
+func (s *stallTracker) noteVerdict(cell placement.Cell, verdict voting.Verdict, missing []*identity.Member) {
+	if verdict.Outcome == voting.OutcomeComplete {
+		s.resumeCells(record.RangeSet{cell.Range})
 		return
 	}
+	localState, positions := s.Membership.GetLocalState(), listAwaited(verdict)
+	// Without an awaited member, no change would end a long backoff.
+	mayStall := verdict.Outcome == voting.OutcomeIncomplete && len(positions) > 0
+	isComplete := localState.Ledger.GetState(cell.Range) == voting.StateComplete
+	if isComplete && !mayStall {
+		return
+	} else if len(positions) == 0 {
+		for _, member := range missing {
+			positions = append(positions, member.Position())
+		}
+	}
 	now, timeout := s.Runtime.Now(), s.Network.DepartureTimeout()
-	next := undecidedCell{group: cell.Group.ComputeID(), leasedAt: s.Membership.GetLocalState().LeasedAt, since: now}
-	next.isLossAccepted = s.Membership.GetLocalState().GetLostKeys().Covers(cell.Range)
+	next := undecidedCell{group: cell.Group.ComputeID(), leasedAt: localState.LeasedAt, since: now, retryAt: now}
+	next.isLossAccepted, next.isFailed = localState.GetLostKeys().Covers(cell.Range), verdict.Outcome == voting.OutcomeFailed
 	slices.SortFunc(positions, placement.Position.Compare)
 	for _, position := range slices.Compact(positions) {
 		next.awaited = append(next.awaited, s.describeAwaited(position))
@@ -88,9 +107,13 @@ func (s *stallTracker) noteUndecided(cell placement.Cell, positions []placement.
 		next.since = previous.since
 	}
 	stalledFor := max(now.Sub(next.since)-2*s.Network.LeaseDuration(), 0)
-	next.retryAt = now.Add(min(stalledFor, checkTimeoutCount*timeout))
-	if !next.mayAwaitPresentMember() {
+	if mayStall && next.mayAwaitPresentMember() {
+		next.retryAt = now.Add(min(stalledFor, checkTimeoutCount*timeout))
+	} else if mayStall {
 		next.retryAt = now.Add(min(absentBackoffFactor*stalledFor, maxAbsentDelay))
+	}
+	if !isComplete {
+		next.retryAt = max(next.retryAt, now.Add(min(now.Sub(next.since)/earlyBackoffDivisor, s.Network.LeaseDuration()/earlyLeaseDivisor)))
 	}
 	expiredAt := now.Add(-checkTimeoutCount*timeout - maxCheckDelay)
 	maps.DeleteFunc(s.cells, func(_ record.Range, other undecidedCell) bool { return other.retryAt < expiredAt })
@@ -105,7 +128,7 @@ func (s *stallTracker) listStalled(localState *membership.LocalState, now sched.
 	hasChanged := func(awaited awaitedMember) bool { return awaited != s.describeAwaited(awaited.position) }
 	var cells []record.Range
 	for keys, last := range s.cells {
-		if now >= last.retryAt || last.leasedAt != localState.LeasedAt || !localState.Ledger.GetState(keys).IsCompared() {
+		if now >= last.retryAt || last.leasedAt != localState.LeasedAt || !last.isFailed && !localState.Ledger.GetState(keys).IsCompared() {
 			continue
 		}
 		_, isSameGroup := localState.MatchGroup(keys, last.group)

@@ -68,6 +68,11 @@ func (l *Ledger) IsComplete() bool {
 // IsCatchingUp reports whether the node has yet to finish its catch-up after a start or a lapse of its lease.
 func (l *Ledger) IsCatchingUp() bool { return l.isCatchingUp }
 
+// IsCaughtUpExcept reports whether the node votes in some key, and every key in StateCatchingUp is in blocked. It permits no vote.
+func (l *Ledger) IsCaughtUpExcept(blocked record.RangeSet) bool {
+	return len(l.ListKeys(StateCatchingUp).Subtract(blocked)) == 0 && slices.ContainsFunc(l.spans, func(current span) bool { return current.state.MayVote() })
+}
+
 func (l *Ledger) applyEvent(spans *spanList, keys record.RangeSet, event Event) {
 	if len(keys) > 0 {
 		l.epoch++

@@ -62,7 +62,7 @@ func (g *Gateway) serveLiveness(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (g *Gateway) serveReadiness(w http.ResponseWriter, r *http.Request) error {
-	if status := g.node.GetStatus(); !status.Voting {
+	if status := g.node.GetStatus(); !status.IsReady() {
 		return newError(schema.CodeUnavailable, "node is not voting: %s", status.NotVotingReason)
 	}
 	return g.serveLiveness(w, r)

@@ -204,6 +204,8 @@ func (l *problemList) addMembership(o Observation) {
 			"Check its internet connection. If that works, tell the network's authority.")
 	case status.NotVotingReason == api.ReasonNoSupport:
 		l.add(CodeNoSupport, api.HealthOK, "This node is waiting for more of the network to answer.", noAction)
+	case status.IsCatchUpBlocked:
+		l.add(CodeCatchingUp, api.HealthOK, "This node has caught up, except for keys of which too many other holders are down.", noAction)
 	case !status.Voting:
 		l.add(CodeCatchingUp, api.HealthOK, "This node is fetching what it missed while it was away.", noAction)
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 )
 
+const reasonCatchingUp = "the node is catching up with its close groups"
+
 // collectStatus returns the node's status without its assessment.
 func (n *Node) collectStatus() api.Status {
 	localState := n.membership.GetLocalState()
@@ -27,8 +29,10 @@ func (n *Node) collectStatus() api.Status {
 	status.Deferred = localState.Ledger.ListDeferredKeys()
 	status.LacksLease = !localState.HasLease(n.runtime.Now())
 	status.Voting = status.NotVotingReason == ""
+	status.IsCatchUpBlocked = status.NotVotingReason == reasonCatchingUp && localState.HasSupport(n.runtime.Now()) &&
+		localState.Ledger.IsCaughtUpExcept(n.replication.ListBlockedKeys())
 	status.NotSynchronizedReason = cmp.Or(status.NotVotingReason, n.describePendingKeys(localState))
-	status.Synchronized = status.NotSynchronizedReason == ""
+	status.Synchronized, status.AwaitedMembers = status.NotSynchronizedReason == "", n.replication.ListAwaitedMembers()
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
 	status.SpareKeys = n.prune.SelectSpareKeys(localState.View)
 	for _, spare := range status.SpareKeys {
@@ -97,7 +101,7 @@ func (n *Node) findNotVotingReason(localState *membership.LocalState) string {
 	case state == identity.StateJoining:
 		return "the node is joining: it is copying its range"
 	case localState.Ledger.IsCatchingUp():
-		return "the node is catching up with its close groups"
+		return reasonCatchingUp
 	case !localState.HasSupport(n.runtime.Now()):
 		return api.ReasonNoSupport
 	}

@@ -528,7 +528,7 @@ paths:
       operationId: checkReadiness
       summary: Check that the node can vote
       responses:
-        "200": {description: The node can vote., content: *text}
+        "200": {description: The node can vote in every cell but those of which too many holders do not respond., content: *text}
         default: *error
 components:
   securitySchemes:
@@ -683,6 +683,11 @@ components:
         neighbor_count: *count
         unreachable_neighbors: {type: array, items: *hex}
         synchronized: {type: boolean}
+        catch_up_blocked: {type: boolean, description: The node is ready and votes in every cell but those of which too many holders do not respond.}
+        awaited_members:
+          type: array
+          description: Up to 64 members for which the node's join, catch-up or repair waits.
+          items: {type: object, properties: {position: *hex, reason: {type: string}}}
         responsibility: *ranges
         deferred: *ranges
         active_member_count: *count

@@ -1,0 +1,201 @@
+package replication
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
+)
+
+// Rule 3 needs an answer from every nearby member, and some member is always paused. So the answers from outside the group are kept,
+// and the comparison that uses one counts as begun when it was requested. That equals one long comparison with delayed requests.
+// The group is asked anew each time, because pruners move records into it.
+
+// The reasons of the members that Service.ListAwaitedMembers returns.
+const (
+	reasonNoReply         = "no reply"
+	reasonNoUsableReply   = "no usable reply"
+	reasonTableNotCurrent = "table not current"
+	reasonUnreadable      = "unreadable data"
+	reasonEvicted         = "evicted"
+)
+
+// maxAwaitedCount bounds the result of Service.ListAwaitedMembers.
+const maxAwaitedCount = 64
+
+// attempt is a comparison whose verdict was not complete.
+type attempt struct {
+	group    placement.GroupID
+	self     *identity.Member
+	leasedAt sched.Instant
+	isCopy   bool
+	// silent has the possible holders that were no sources, if the comparison has failed for that.
+	silent  []*identity.Member
+	awaited []api.BlockingMember
+	// answers has the sources outside the group, all of whose records in the cell were stored.
+	answers []sourceAnswer
+}
+
+// isCurrent reports whether a comparison of keys in localState would have the group and the lease of a.
+func (a *attempt) isCurrent(localState *membership.LocalState, keys record.Range) bool {
+	_, isSameGroup := localState.MatchGroup(keys, a.group)
+	return isSameGroup && a.leasedAt == localState.LeasedAt && localState.Retained.Covers(keys)
+}
+
+// attemptTable has the latest attempt of each range. The ranges do not overlap. The zero value is empty.
+type attemptTable struct {
+	mutex    sync.Mutex // protects attempts
+	attempts map[record.Range]*attempt
+}
+
+// replace removes the attempts that overlap keys, and adds latest unless it is nil.
+func (t *attemptTable) replace(keys record.Range, latest *attempt) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.attempts[keys] == nil {
+		maps.DeleteFunc(t.attempts, func(other record.Range, _ *attempt) bool { return record.RangeSet{keys}.Overlaps(other) })
+	}
+	if delete(t.attempts, keys); latest == nil {
+		return
+	} else if t.attempts == nil {
+		t.attempts = map[record.Range]*attempt{}
+	}
+	t.attempts[keys] = latest
+}
+
+// find returns the attempt of exactly keys, or nil.
+func (t *attemptTable) find(keys record.Range) *attempt {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.attempts[keys]
+}
+
+// listCurrent returns the attempts that are current in localState.
+func (t *attemptTable) listCurrent(localState *membership.LocalState) map[record.Range]*attempt {
+	t.mutex.Lock()
+	current := maps.Clone(t.attempts)
+	t.mutex.Unlock()
+	maps.DeleteFunc(current, func(keys record.Range, last *attempt) bool { return !last.isCurrent(localState, keys) })
+	return current
+}
+
+// removeOutside removes the attempts that retained does not cover.
+func (t *attemptTable) removeOutside(retained record.RangeSet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.attempts, func(keys record.Range, _ *attempt) bool { return !retained.Covers(keys) })
+}
+
+// addKeptAnswers makes a source of each asked member that has stalled since it answered an earlier attempt.
+func (c *comparison) addKeptAnswers() {
+	last := c.service.attempts.find(c.cell.Range)
+	if last == nil || last.self != c.localState.Self || !last.isCurrent(c.localState, c.cell.Range) {
+		return
+	}
+	// A member with another record, as after an eviction, is another element of asked.
+	c.adoptAnswers(last.answers, func(member *identity.Member) bool {
+		return slices.Contains(c.asked, member) && !c.isSource(member) && c.service.Client.GetHealth(member).IsStalled
+	})
+}
+
+// adoptAnswers adds the answers in kept whose members are missing, unless the node may have lost their records since. It lowers epoch to theirs.
+func (c *comparison) adoptAnswers(kept []sourceAnswer, isMissing func(*identity.Member) bool) {
+	for _, earlier := range kept {
+		if isMissing(earlier.member) && !c.localState.Ledger.IsDistrustedSince(earlier.epoch) {
+			c.answers, c.epoch = append(c.answers, earlier), min(c.epoch, earlier.epoch)
+		}
+	}
+}
+
+func (c *comparison) isSource(member *identity.Member) bool {
+	return slices.ContainsFunc(c.answers, func(result sourceAnswer) bool { return result.member == member })
+}
+
+// listKeptAnswers returns the answers that a later comparison may use.
+func (c *comparison) listKeptAnswers() []sourceAnswer {
+	// The fetcher may have accepted a source without its records, and no answer from before a confirmation completes a cell.
+	if c.isCopy || !c.fetcher.hasEveryRecord() || c.localState.Unconfirmed.Overlaps(c.cell.Range) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.answers), func(result sourceAnswer) bool { return c.cell.Group.Contains(result.member.Position()) })
+}
+
+// noteAttempt records verdict for the status and for the next comparison.
+func (c *comparison) noteAttempt(verdict voting.Verdict) {
+	var latest *attempt
+	if verdict.Outcome != voting.OutcomeComplete {
+		latest = &attempt{
+			group: c.groupID, self: c.localState.Self, leasedAt: c.localState.LeasedAt, isCopy: c.isCopy,
+			awaited: c.describeAwaited(verdict), answers: c.listKeptAnswers(),
+		}
+		if verdict.HasTooManySilentHolders() {
+			latest.silent = c.localState.GetMembers(verdict.Silent)
+		}
+	}
+	c.service.attempts.replace(c.cell.Range, latest)
+}
+
+// describeAwaited returns the members that keep verdict from being complete.
+func (c *comparison) describeAwaited(verdict voting.Verdict) (awaited []api.BlockingMember) {
+	add := func(position placement.Position, reason string) {
+		awaited = append(awaited, api.BlockingMember{Position: position, Reason: reason})
+	}
+	for _, member := range c.asked {
+		if c.isSource(member) {
+			continue
+		} else if c.service.Client.GetHealth(member).IsStalled {
+			add(member.Position(), reasonNoReply)
+		} else {
+			add(member.Position(), reasonNoUsableReply)
+		}
+	}
+	if c.isNearbyCovered() && c.ownReport.Nearby.IsOmitted {
+		add(c.localState.Self.Position(), reasonTableNotCurrent)
+	} else if index := slices.IndexFunc(c.answers, sourceAnswer.omitsEvictions); c.isNearbyCovered() && index >= 0 {
+		add(c.answers[index].member.Position(), reasonTableNotCurrent)
+	}
+	for _, position := range verdict.Unreadable {
+		add(position, reasonUnreadable)
+	}
+	for _, tenure := range verdict.Evicted {
+		if !tenure.IsMarker() {
+			add(tenure.Position, reasonEvicted)
+		}
+	}
+	return awaited
+}
+
+// ListAwaitedMembers returns the members for which the node's copies and incomplete cells wait, ascending by position.
+func (s *Service) ListAwaitedMembers() (awaited []api.BlockingMember) {
+	localState := s.config.Membership.GetLocalState()
+	for keys, last := range s.comparisons.attempts.listCurrent(localState) {
+		if state := localState.Ledger.GetState(keys); last.isCopy == (state == voting.StateOutside) && state != voting.StateComplete {
+			awaited = append(awaited, last.awaited...)
+		}
+	}
+	slices.SortFunc(awaited, func(a, b api.BlockingMember) int {
+		return cmp.Or(a.Position.Compare(b.Position), cmp.Compare(a.Reason, b.Reason))
+	})
+	awaited = slices.Compact(awaited)
+	return awaited[:min(len(awaited), maxAwaitedCount)]
+}
+
+// ListBlockedKeys returns the cells whose latest comparison has failed, and of whose possible holders more than quorum.MaxMissing still do not respond.
+func (s *Service) ListBlockedKeys() record.RangeSet {
+	var blocked []record.Range
+	for keys, last := range s.comparisons.attempts.listCurrent(s.config.Membership.GetLocalState()) {
+		if len(last.silent)-s.config.Client.CountResponsive(last.silent) > quorum.MaxMissing {
+			blocked = append(blocked, keys)
+		}
+	}
+	return record.RangeSet(nil).Add(blocked...)
+}
