@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -19,7 +18,7 @@ import (
 
 const (
 	// The requests to notaries of one collection take at most notaryTimeout, and claimTimeout for each record: the time of its
-	// 300 bytes for each notary on a slow uplink, beside other collections.
+	// 80 to 320 bytes for each notary on a slow uplink, beside other collections.
 	notaryTimeout = 3 * time.Second
 	claimTimeout  = 60 * time.Millisecond
 	// minSpareNotaryTimeout covers the handshake with a distant notary, although the first reply may be the node's own.
@@ -44,17 +43,17 @@ func findGroupSigners(view *membership.View, claim receipt.Claim) (signers recei
 // HandleCountersign answers wire.MethodCountersign. It uses no disk.
 func (s *Signer) HandleCountersign(request *wire.Countersign) transport.Message {
 	localState := s.config.GetLocalState()
+	claims, isValid := request.ExpandClaims()
 	switch {
-	case len(request.Claims) > receipt.MaxKeyCount ||
-		slices.ContainsFunc(request.Claims, func(claim receipt.Claim) bool { return len(claim.Signers) > quorum.GroupSize }):
+	case !isValid:
 		return wire.StatusMalformed.NewReply()
 	case !s.config.IsNotary():
 		return wire.StatusRefused.NewReply()
 	case !localState.HasLease(s.config.Runtime.Now()): // Its table may be outdated.
 		return wire.StatusNotVoting.NewReply()
 	}
-	reply := wire.CountersignReply{SignedAt: s.config.Runtime.WallTime().Unix(), Results: make([]wire.CountersignResult, len(request.Claims))}
-	for index, claim := range request.Claims {
+	reply := wire.CountersignReply{SignedAt: s.config.Runtime.WallTime().Unix(), Results: make([]wire.CountersignResult, len(claims))}
+	for index, claim := range claims {
 		if signers := findGroupSigners(localState.View, claim); signers != 0 {
 			signature := s.config.Key.Sign(claim.BuildMessage(s.config.Authority, reply.SignedAt, signers))
 			reply.Results[index] = wire.CountersignResult{GroupSigners: signers, Signature: signature}
@@ -91,11 +90,11 @@ func (c *Collector) collectCountersignatures(records []claimedRecord, deadline s
 // askNotaries runs one round, and returns why a record may have no countersignature. Once each has one, it waits briefly for
 // the other notaries, which keep the receipt notarized if that one is revoked.
 func (c *Collector) askNotaries(notaries []*identity.Member, records []claimedRecord, deadline sched.Instant) (failure string) {
-	var request wire.Countersign
+	var claims []receipt.Claim
 	for _, current := range records {
-		request.Claims = append(request.Claims, current.claim)
+		claims = append(claims, current.claim)
 	}
-	startedAt, message := c.Runtime.Now(), wire.Encode(wire.MethodCountersign, &request)
+	startedAt, message := c.Runtime.Now(), wire.Encode(wire.MethodCountersign, wire.NewCountersign(claims))
 	fanout, reasons := c.Client.NewFanout(transport.ClassWrite, max(deadline.Sub(startedAt), notaryTimeout)), make([]string, len(notaries))
 	describe := func(notary *identity.Member, reason any) {
 		reasons[slices.Index(notaries, notary)] = fmt.Sprintf("%.8s: %s", notary.Position(), reason)

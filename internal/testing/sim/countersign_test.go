@@ -18,7 +18,7 @@ func (f *guardFixture) requestCountersignature(receiver *member, signers ...*mem
 	for _, signer := range signers {
 		claim.Signers = append(claim.Signers, signer.key.Public())
 	}
-	message := f.callHandler(f.members[4], receiver, wire.Encode(wire.MethodCountersign, &wire.Countersign{Claims: []receipt.Claim{claim}}))
+	message := f.callHandler(f.members[4], receiver, wire.Encode(wire.MethodCountersign, wire.NewCountersign([]receipt.Claim{claim})))
 	if wire.Status(message.Kind) != wire.StatusOK {
 		return 0
 	}
