@@ -36,3 +36,9 @@ The format only gained fields, and the earlier release verifies the new receipts
 A tester, a model that did not write the code, found that a receipt had only the nearest notary's countersignature: the wait for the others was bounded by the first reply, which can be a local call. One revocation then ended the receipt's notarization. The others now get at least 1 s, unless they have stalled. `TestReceiptNeedsOneNotaryAndAWriteNone` delays two of them.
 
 The same tester found that 3,000 records got no receipt at 2 Mbit/s, because the 3 s for the notaries included the gateway's own queue. The timeout now grows by 60 ms for each record, within the request's 25 s. `TestLargeReceiptOutlastsAQueueToTheNotaries` shows it.
+
+## A smaller request to the notaries
+
+Those 3,000 records then took 15.6 s, against 4 s at aa26e3ce, because each claim repeated the keys of its 7 signers. A request now names each signer once, and they take 6.9 s (2 runs each). A notary signs the same bytes (`TestCountersignNamesEachSignerOnce`).
+The gain shrinks where a batch's records have few holders in common, as for a small deposit among 40,000 members. No release had the earlier layout.
+The CPU time is unchanged: 3 countersignatures are made and verified beside 7 signatures. One for a whole batch would need a Merkle path in each record, and so another format.

@@ -13,4 +13,5 @@
 
 - **Option that failed, by reasoning.** Refusing to start for any error of the access log would stop a node whose disk is full.
 - **Cost.** Two more goroutines for each upload with a named token. One of 1 kB takes 328 to 360 µs of the gateway's processor, against 287 to 333 µs at 4e29e7c6 (two runs each).
+  A later profile gives the goroutines, channels and timers about 3% of that time. Reusing the goroutines gained nothing (322 and 317 µs against 302 and 317), and was dropped.
 - **Limit.** These problems are in the node's own status and metrics, not in `network status`.

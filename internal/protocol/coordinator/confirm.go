@@ -36,7 +36,7 @@ func (s *Writer) ConfirmRecords(keys []record.Key) []bool {
 	for range maxConfirmationAttemptCount {
 		view := s.Membership.GetLocalState().View
 		pending := slices.DeleteFunc(slices.Clone(writes), func(write *batchedWrite) bool {
-			return write.isSaved() || slices.Equal(write.group, view.Ring.FindGroup(write.Key))
+			return write.isSaved() || write.group != nil && slices.Equal(write.group, view.Ring.FindGroup(write.Key))
 		})
 		if len(pending) == 0 || s.Runtime.Now() >= deadline {
 			break
@@ -70,8 +70,12 @@ type confirmation struct {
 // It asks the others once that has replied, has stalled or is late. The first requests stay pending meanwhile.
 func (c *confirmation) collectReceipts(deadline sched.Instant) {
 	s, startedAt := c.writer, c.writer.Runtime.Now()
-	for _, write := range c.writes {
-		write.startAttempt(c.view)
+	c.writes.startAttempt(c.view)
+	for index, write := range c.writes {
+		if index > 0 && write.groupID == c.writes[index-1].groupID { // Adjacent records on the same members share their seeks.
+			write.unasked = c.writes[index-1].unasked
+			continue
+		}
 		ranked, _ := s.RankMembers(c.view.GetMembers(write.group))
 		write.unasked = nil
 		for _, member := range ranked {

@@ -43,12 +43,6 @@ func (w *batchedWrite) canBeSaved() bool {
 
 func (w *batchedWrite) isSaved() bool { return w.revoked.IsSaved(len(w.replicas)) }
 
-// startAttempt discards the replies so far, and takes the record's group from view.
-func (w *batchedWrite) startAttempt(view *membership.View) {
-	group := view.Ring.FindGroup(w.Key)
-	*w = batchedWrite{Record: w.Record, group: group, groupID: group.ComputeID(), revoked: view.Revocations.FindHolders(w.Key), unasked: group}
-}
-
 // takeUnasked returns the first count of the unasked members, or all of them, which then count as pending.
 func (w *batchedWrite) takeUnasked(count int) (receivers []placement.Position) {
 	count = min(count, len(w.unasked))
@@ -66,6 +60,18 @@ func newBatchedWrites(items []record.Record) batchedWrites {
 	}
 	slices.SortFunc(writes, func(a, b *batchedWrite) int { return a.Key.Compare(b.Key) })
 	return slices.CompactFunc(writes, func(a, b *batchedWrite) bool { return a.Key == b.Key })
+}
+
+// startAttempt discards the replies so far, and takes each record's group from view.
+func (writes batchedWrites) startAttempt(view *membership.View) {
+	var groupID placement.GroupID
+	for index, write := range writes {
+		group := view.Ring.FindGroup(write.Key)
+		if index == 0 || !slices.Equal(group, writes[index-1].group) {
+			groupID = group.ComputeID()
+		}
+		*write = batchedWrite{Record: write.Record, group: group, groupID: groupID, revoked: view.Revocations.FindHolders(write.Key), unasked: group}
+	}
 }
 
 func (writes batchedWrites) findIndex(key record.Key) int {
@@ -119,8 +125,8 @@ func (s *Writer) attemptBatch(writes batchedWrites) {
 // collectBatchReceipts sets the replicas of writes. It returns false if it has stopped waiting for a reply that could save one.
 func (s *Writer) collectBatchReceipts(view *membership.View, writes batchedWrites) bool {
 	writesByMember := map[placement.Position]batchedWrites{}
+	writes.startAttempt(view)
 	for _, write := range writes {
-		write.startAttempt(view)
 		for _, position := range append(listJoiners(view, write.group, write.Key), write.takeUnasked(quorum.GroupSize)...) {
 			writesByMember[position] = append(writesByMember[position], write)
 		}

@@ -71,12 +71,34 @@ func (s *Server) HandleWriteBatch(sender *identity.Member, header *wire.WriteBat
 	} else if statuses = s.storeBatch(sender, header.Entries, body); statuses == nil {
 		return wire.StatusMalformed.NewReply()
 	}
-	for index, entry := range header.Entries {
-		if statuses[index] == wire.StatusOK {
-			statuses[index] = s.decideReceipt(entry.Key, header.Groups[index])
+	for first, end := 0, 0; first < len(statuses); first = end {
+		end = findRunEnd(header, first)
+		if end-first > 1 && s.mayGiveReceipts(record.Span(header.Entries[first].Key, header.Entries[end-1].Key), header.Groups[first]) {
+			continue
+		}
+		for index := first; index < end; index++ {
+			if entry := header.Entries[index]; statuses[index] == wire.StatusOK {
+				statuses[index] = s.decideReceipt(entry.Key, header.Groups[index])
+			}
 		}
 	}
 	return wire.EncodeStatuses(statuses)
+}
+
+// findRunEnd returns the index after the entries from first on, which are ascending, that name one group. A large deposit has long runs.
+func findRunEnd(header *wire.WriteBatch, first int) int {
+	end := first + 1
+	for end < len(header.Entries) && header.Groups[end] == header.Groups[first] {
+		end++
+	}
+	return end
+}
+
+// mayGiveReceipts reports whether decideReceipt would return wire.StatusOK for every key in keys. It bypasses the view's cache of cells.
+func (s *Server) mayGiveReceipts(keys record.Range, groupID placement.GroupID) bool {
+	localState := s.Membership.GetLocalState()
+	cell := localState.Ring.FindCell(keys)
+	return cell.Range == keys && cell.Group.ComputeID() == groupID && localState.MayGiveReceipt(s.Runtime.Now(), keys)
 }
 
 // storeBatch returns wire.StatusOK for each of entries that is durable, or nil unless body is their bytes.
