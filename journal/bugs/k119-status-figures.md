@@ -11,6 +11,7 @@
 | "Its copies matter more now" beside full neighbours | One text for every lack of a write quorum | A lack of space has its own text |
 | "Healthy" before any peer has answered | The grace period of a lease was `ok` | It is a warning until a peer has answered |
 
-- **Open.** A tester showed that nodes on one filesystem each count all of its free space (`TestKnownBugNodesOnOneFilesystemEachCountItsFreeSpace`). Reports would need to name their machine and filesystem; that was not attempted.
+- **Nodes on one filesystem** each counted all of its free space, as a tester showed. A report now has a hash of the boot ID and the device, and the free bytes, and a survey divides those among the members with one hash. Test: `TestNodesOnOneFilesystemCountItsFreeSpaceOnce`, with a mutation.
+  That adds about 20 bytes to a report, and shows members which others share a filesystem. A single node cannot tell, so only the survey's summary says so. Subvolumes, datasets, macOS and nodes of aa26e3ce still count separately, and project quotas on one device count as one.
 - **Not built.** `join` does not refuse a capacity above the free space: other data on the disk may be about to be removed, and scripts that do so work today. `capacity_bytes` of a node remains its quota.
 - **Tests.** `TestDomainLossCountsMembersThatRefuseWrites`, `TestCapacityBeyondTheFilesystemIsMeasured`, `TestSmallSideSuspectsItsOwnConnection`, `TestFullNeighborsAreNoLostCopies`, `TestEvaluate`.

@@ -59,13 +59,15 @@ func TestMemberCannotFillTheDisks(t *testing.T) {
 	waitForPlacement(t, listKeys(records[:allowedCount]), nodes)
 	writeRecords(t, limited, records[:allowedCount]) // They are not new.
 	writeRecords(t, nodes[0], records[allowedCount:])
-	uploads := cluster.fetchNetworkStatus().Uploads
+	status := cluster.fetchNetworkStatus()
+	uploads := status.Uploads
 	expected := api.Uploader{Position: limited.Position, UploadedBytes: allowedCount * recordSize, AllowanceBytes: allowedCount * recordSize}
 	if len(uploads.TopUploaders) != 2 || uploads.TopUploaders[0] != expected {
 		t.Fatalf("top uploaders are %+v, expected %+v and one more", uploads.TopUploaders, expected)
 	}
-	// 9 GiB last for 230 days of 42 MB, and each takes 2 hours.
-	if dayCount := *uploads.FullInSeconds / (2 * 3600); dayCount < 220 || dayCount > 230 {
+	// 9 GiB last for 230 days of 42 MB, and each takes 2 hours. The nodes' common filesystem may have less room.
+	lackingDayCount := (9<<30 - status.CapacityBytes) / 42_000_000
+	if dayCount := *uploads.FullInSeconds/(2*3600) + lackingDayCount; dayCount < 220 || dayCount > 230 {
 		t.Errorf("the archive is full in %d scaled days, expected 220 to 230", dayCount)
 	}
 	if output := runCommand(t, "network", "status", "--gateway", nodes[0].Gateway); !strings.Contains(output, "4.8 MiB of 4.8 MiB") {

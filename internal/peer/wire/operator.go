@@ -39,10 +39,18 @@ type Report struct {
 	RecentRequests *api.RecentRequests
 	// MaxFeatureLevel is that of the member's build.
 	MaxFeatureLevel identity.FeatureLevel
-	// Extension has the fields that later releases add, so that older relays of a survey pass them on.
+	// Extension is empty or a ReportExtension, which older relays of a survey pass on.
 	Extension []byte
 	// UploadedBytes is api.Status.UploadedBytes.
 	UploadedBytes int64
+}
+
+// ReportExtension has the fields that releases after aa26e3ce add to a Report.
+type ReportExtension struct {
+	_ struct{} `cbor:",toarray"`
+	// FilesystemID is that of vfs.ReadFilesystemID, and FilesystemFreeBytes the free space there.
+	FilesystemID        uint64
+	FilesystemFreeBytes int64
 }
 
 // Survey asks for the reports of the members with positions from First to Last, within Timeout.

@@ -103,6 +103,7 @@ func Run(ctx context.Context, options Options) error {
 		Network: credentials.Network, Key: credentials.Key, Certificate: credentials.Certificate,
 		Addresses: link.getStartAddresses(config.Peers), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
 		ShouldRejoin: options.Rejoin, Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
+		FilesystemID: vfs.ReadFilesystemID(options.DataDirectory),
 	}, node.Environment{
 		Runtime: sched.System{}, FS: disk, MemoryFS: vfs.OpenMemory(), Transport: link.transport,
 		CheckReachable: link.transport.CheckReachable, GetReachabilityAlarm: link.transport.GetReachabilityAlarm,

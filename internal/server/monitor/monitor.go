@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
@@ -60,6 +61,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Network *identity.Network
 	Version string
+	// FilesystemID is the result of vfs.ReadFilesystemID for FS, or 0.
+	FilesystemID uint64
 
 	TakeSnapshot func() Snapshot
 	// ListMembers returns the member table in ascending order of position, in a slice that the caller owns.
@@ -80,6 +83,8 @@ type Service struct {
 	uploads, reads health.RequestCounter
 	// filesystemDeficitBytes is the part of the capacity for which the filesystem had no room at the last measurement.
 	filesystemDeficitBytes atomic.Int64
+	// reportExtension is nil until that measurement, and without a FilesystemID.
+	reportExtension atomic.Pointer[wire.ReportExtension]
 
 	// interimMutex protects interimReport, which answers probes until interimExpiresAt while there is no cachedReport. It precedes mutex.
 	interimMutex     sync.Mutex
@@ -116,6 +121,9 @@ func (s *Service) runSpaceMeasurements() {
 	for {
 		if freeBytes, err := s.FS.GetFreeBytes(); err == nil { // A failing disk has its own alarm.
 			s.filesystemDeficitBytes.Store(max(s.Account.GetAvailableBytes(quota.PriorityReclaim)-freeBytes, 0))
+			if s.FilesystemID != 0 {
+				s.reportExtension.Store(&wire.ReportExtension{FilesystemID: s.FilesystemID, FilesystemFreeBytes: freeBytes})
+			}
 		}
 		sched.Sleep(s.Runtime, spaceInterval)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -149,6 +150,9 @@ func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
 	}
 	report.UploadedBytes = status.UploadedBytes
+	if extension := s.reportExtension.Load(); extension != nil {
+		report.Extension = codec.Encode(extension)
+	}
 	_, report.HeldBytes = s.countRecords(snapshot.Held)
 	report.Problems = listProblemCodes(status.Problems)
 	for _, cell := range status.BlockedCells {

@@ -32,7 +32,9 @@ const (
 func (s *Service) SurveyNetwork() api.NetworkStatus {
 	members := slices.DeleteFunc(s.ListMembers(), func(member *identity.Member) bool { return !member.IsPresent() })
 	ring, reports := s.TakeSnapshot().View.Ring, s.collectReports(members, s.Runtime.Now().Add(surveyTimeout))
+	spaceNotice := health.DivideSharedSpace(reports)
 	status := health.EvaluateNetwork(ring, members, reports)
+	status.Summary += spaceNotice
 	status.Uploads = health.SummarizeUploads(members, reports, s.IsOverAllowance, s.Network.Scale(allowance.Period))
 	return status
 }

@@ -47,8 +47,10 @@ type Config struct {
 	// Bootstrap has peers to ask for the member table, in addition to the founders and the saved table.
 	Bootstrap     []transport.Peer
 	CapacityBytes int64
-	Logger        *slog.Logger
-	Tuning        Tuning
+	// FilesystemID is as in monitor.Config.
+	FilesystemID uint64
+	Logger       *slog.Logger
+	Tuning       Tuning
 	// ShouldRejoin makes a node that has finished a leave join again.
 	ShouldRejoin bool
 	// Version names the build to operators.
