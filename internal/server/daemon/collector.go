@@ -37,6 +37,8 @@ const (
 	// After a check that finds none, the next one follows a collection or maxIdleCheckInterval.
 	idleCheckInterval    = 15 * time.Second
 	maxIdleCheckInterval = 30 * time.Second
+	// largeHeapCheckInterval replaces idleCheckInterval above maxKeptHeapBytes.
+	largeHeapCheckInterval = 5 * time.Second
 	// An idle node's collection usually follows the scrub of a large record, whose buffer it returns after minIdleCheckInterval.
 	minIdleCheckInterval = time.Second
 	// minRateInterval keeps a collection right after a sample, such as a forced one, from looking like a high allocation rate.
@@ -82,6 +84,13 @@ func computeHeadroom(previous, current heapSample, previousHeadroom float64) (he
 	}
 	headroom = max(min(headroom, maxHeadroomBytes), getMinHeadroom(current))
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))
+}
+
+func selectIdleCheckInterval(current heapSample) time.Duration {
+	if current.live > maxKeptHeapBytes {
+		return largeHeapCheckInterval
+	}
+	return idleCheckInterval
 }
 
 // selectMemoryLimit returns the runtime's memory limit for the GOGC value percent. The next sample can come a collection late,
@@ -130,13 +139,13 @@ func startCollectorTuning() {
 			case isIdle && current.retained > lowestLive+headroom+getSlack(current):
 				runtime.GC() // Pooled buffers survive one collection.
 				debug.FreeOSMemory()
-				checkInterval, lowestLive = idleCheckInterval, math.Inf(1)
+				checkInterval, lowestLive = selectIdleCheckInterval(current), math.Inf(1)
 			case isIdle:
 				checkInterval = maxIdleCheckInterval
 			case checkInterval == maxIdleCheckInterval:
 				checkInterval = minIdleCheckInterval
 			default:
-				checkInterval = idleCheckInterval
+				checkInterval = selectIdleCheckInterval(current)
 			}
 		}
 	}()
