@@ -2,9 +2,9 @@ package record
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/big"
 	"slices"
-	"sort"
 )
 
 // Range is the keys from First to Last, both included. It never wraps: First <= Last.
@@ -71,19 +71,32 @@ func (s RangeSet) Contains(key Key) bool { return s.Covers(Range{First: key, Las
 
 // Covers reports whether every key of r is in s.
 func (s RangeSet) Covers(r Range) bool {
-	index := s.Search(r.Last)
+	index := s.search(&r.Last)
 	return index < len(s) && !IsLess(&r.First, &s[index].First)
 }
 
 // Overlaps reports whether any key of r is in s.
 func (s RangeSet) Overlaps(r Range) bool {
-	index := s.Search(r.First)
+	index := s.search(&r.First)
 	return index < len(s) && !IsLess(&r.Last, &s[index].First)
 }
 
 // Search returns the index of the first range that ends at or after key, or len(s) if there is none.
-func (s RangeSet) Search(key Key) int {
-	return sort.Search(len(s), func(index int) bool { return !IsLess(&s[index].Last, &key) })
+func (s RangeSet) Search(key Key) int { return s.search(&key) }
+
+// search is Search without a copy of key. The first word decides nearly every comparison.
+func (s RangeSet) search(key *Key) int {
+	low, prefix := 0, binary.BigEndian.Uint64(key[:])
+	for high := len(s); low < high; {
+		middle := int(uint(low+high) / 2)
+		last := &s[middle].Last
+		if lastPrefix := binary.BigEndian.Uint64(last[:]); lastPrefix < prefix || lastPrefix == prefix && IsLess(last, key) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
 }
 
 // Add returns the union of s and ranges.
