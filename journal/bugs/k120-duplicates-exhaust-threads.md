@@ -23,7 +23,7 @@ The gateway's own files (tokens, access log, `/v1/prune-log`) are part of K123 a
 
 **Rejected.** One pool for all classes: absent votes and small records would wait behind large parts. The plain age of a read: clients could make a working disk look failed by filling its queue.
 
-**Limit.** Handlers do not know their caller's deadline, which the transport checks before it calls them. So a request that arrives with under 10 s left can still be read after it has expired. `TestKnownBugExpiredRequestIsReadFromDisk` shows it: 16 expired requests cause 16 reads. A fix has to pass the deadline through `transport.Handler`.
+**Later.** A request [no longer waits](k136-expired-requests-reach-the-disk.md) beyond its caller's deadline.
 
 **Cost.** A cached read of 4 KiB takes 4.2 µs instead of 3.8 (medians of 3 runs of `BenchmarkRead` on a shared machine), and a batch is unchanged within the noise. The script now peaks at 76 threads.
 

@@ -304,6 +304,7 @@ func (c *connection) handleRequest(header frameHeader, request transport.Message
 		c.refuseLocked(header.callID, refusalExpired)
 		return
 	}
+	request.Timeout = max(deadline-readClock(), 1)
 	reply := c.runHandler(header, request)
 	if isWriter, isBusy := c.queueReply(header, reply, deadline); isWriter {
 		c.runWriter(isBusy)

@@ -71,6 +71,8 @@ type Message struct {
 	OnSlowHandler func(isRunning bool)
 	// DialTime, in a reply, is how long its request has waited for a connection.
 	DialTime time.Duration
+	// Timeout, in a request that is passed to a Handler, is how much longer its caller waits. It is zero if that is unknown.
+	Timeout time.Duration
 }
 
 // Handler answers one request. Each request runs in its own task, so a handler may block.

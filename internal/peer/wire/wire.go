@@ -6,6 +6,7 @@ package wire
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
@@ -105,4 +106,9 @@ func Handle[Header any](request transport.Message, handle func(*Header) transpor
 		return StatusMalformed.NewReply()
 	}
 	return handle(header)
+}
+
+// HandleWithTimeout is Handle for a handler that takes request.Timeout.
+func HandleWithTimeout[Header any](request transport.Message, handle func(*Header, time.Duration) transport.Message) transport.Message {
+	return Handle(request, func(header *Header) transport.Message { return handle(header, request.Timeout) })
 }

@@ -38,7 +38,7 @@ func (s *Relay) handleScatteredWrite(sender *identity.Member, header wire.Write)
 	id := uploadID{header.Key, header.Scatter}
 	defer s.uploads.finish(id)
 	if s.Store.Has(header.Key) {
-		return s.Replica.RunRequest(diskhealth.ReadWhole, func() transport.Message { return s.writeAssembled(sender, header, id) })
+		return s.Replica.RunRequest(diskhealth.ReadWhole, RequestTimeout, func() transport.Message { return s.writeAssembled(sender, header, id) })
 	}
 	return s.writeAssembled(sender, header, id)
 }
@@ -131,7 +131,7 @@ func (s *Relay) gatherParts(id uploadID, assembly *stripe.Assembly, elapsed time
 }
 
 // HandleGatherPart answers wire.MethodGatherPart. A congested node answers wire.StatusBusy while the part would probably be a duplicate.
-func (s *Relay) HandleGatherPart(request *wire.GatherPart) transport.Message {
+func (s *Relay) HandleGatherPart(request *wire.GatherPart, timeout time.Duration) transport.Message {
 	id, layout := request.ID, replica.GetLayout(request.ID.Scatter)
 	if !replica.IsValidScatter(id.Scatter) || int(id.Index) >= layout.CountParts() {
 		return wire.StatusMalformed.NewReply()
@@ -143,5 +143,5 @@ func (s *Relay) HandleGatherPart(request *wire.GatherPart) transport.Message {
 		return transport.Message{Kind: uint8(wire.StatusOK), Body: part}
 	}
 	start, end := layout.GetBounds(int(id.Index))
-	return s.Replica.HandleReadPart(&wire.ReadPart{Key: id.Key, Size: id.Scatter.Size, Offset: uint32(start), Length: uint32(end - start), LastResort: true})
+	return s.Replica.HandleReadPart(&wire.ReadPart{Key: id.Key, Size: id.Scatter.Size, Offset: uint32(start), Length: uint32(end - start), LastResort: true}, timeout)
 }

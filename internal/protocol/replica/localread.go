@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
@@ -26,7 +27,7 @@ func (s *Server) ReadStoreWithTimeout(key record.Key) ([]byte, error) {
 	results := sched.NewQueue[result](s.Runtime)
 	var isSettled atomic.Bool // The first of the read and the timeout sets it.
 	s.Runtime.Go(func() {
-		data, err := s.readStore(key)
+		data, err := s.readStore(key, diskhealth.ReadQueueTimeout)
 		if results.Push(result{data, err}); isSettled.Swap(true) {
 			s.overdueReadCount.Add(-1)
 		}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
@@ -21,16 +23,21 @@ const (
 	maxScatterPartCount = 4096
 )
 
-// RunRequest returns the result of handle, which reads the disk, or wire.StatusBusy if class has no permit for it in time.
-func (s *Server) RunRequest(class diskhealth.ReadClass, handle func() transport.Message) (reply transport.Message) {
-	if s.Store.RunRead(class, diskhealth.ReadQueueTimeout, func() { reply = handle() }) != nil {
+// getQueueTimeout returns how long a request with the transport.Message.Timeout timeout may wait for a permit. A later read would serve no caller.
+func getQueueTimeout(timeout time.Duration) time.Duration {
+	return min(cmp.Or(timeout, diskhealth.ReadQueueTimeout), diskhealth.ReadQueueTimeout)
+}
+
+// RunRequest returns the result of handle, which reads the disk, or wire.StatusBusy if class has no permit for it within getQueueTimeout(timeout).
+func (s *Server) RunRequest(class diskhealth.ReadClass, timeout time.Duration, handle func() transport.Message) (reply transport.Message) {
+	if s.Store.RunRead(class, getQueueTimeout(timeout), func() { reply = handle() }) != nil {
 		return wire.StatusBusy.NewReply()
 	}
 	return reply
 }
 
 // HandleReadPart answers wire.MethodReadPart.
-func (s *Server) HandleReadPart(request *wire.ReadPart) transport.Message {
+func (s *Server) HandleReadPart(request *wire.ReadPart, timeout time.Duration) transport.Message {
 	entry, isStored := s.Store.FindEntry(request.Key)
 	switch {
 	case request.Length > MaxPartSize || uint64(request.Offset)+uint64(request.Length) > uint64(request.Size):
@@ -42,7 +49,7 @@ func (s *Server) HandleReadPart(request *wire.ReadPart) transport.Message {
 	case !request.LastResort && isCatchingUp(s.Membership.GetLocalState(), s.Runtime.Now(), record.Span(request.Key)):
 		return wire.StatusNotVoting.NewReply()
 	}
-	return s.RunRequest(diskhealth.ReadPart, func() transport.Message {
+	return s.RunRequest(diskhealth.ReadPart, timeout, func() transport.Message {
 		part := pool.Get(int(request.Length))
 		if err := s.readPart(entry, int(request.Offset), part); err != nil {
 			return wire.StatusNotHeld.NewReply()
@@ -60,14 +67,14 @@ func (s *Server) readPart(entry record.Entry, offset int, part []byte) error {
 }
 
 // HandleDigestParts answers wire.MethodDigestParts. Unlike a read of a part, it verifies the copy, and flags it if it is damaged.
-func (s *Server) HandleDigestParts(request *wire.DigestParts) transport.Message {
+func (s *Server) HandleDigestParts(request *wire.DigestParts, timeout time.Duration) transport.Message {
 	if !IsValidScatter(wire.Scatter{Size: request.Size, PartSize: request.PartSize}) {
 		return wire.StatusMalformed.NewReply()
 	}
 	if entry, _ := s.Store.FindEntry(request.Key); entry.Size != request.Size {
 		return wire.StatusNotHeld.NewReply()
 	}
-	return s.RunRequest(diskhealth.ReadWhole, func() transport.Message { return s.digestParts(request) })
+	return s.RunRequest(diskhealth.ReadWhole, timeout, func() transport.Message { return s.digestParts(request) })
 }
 
 func (s *Server) digestParts(request *wire.DigestParts) transport.Message {
@@ -93,7 +100,7 @@ func FindEarlyPart(layout stripe.Layout, minSize, stripeIndex int) (partIndex in
 }
 
 // HandleReadFirstPart answers wire.MethodReadFirstPart.
-func (s *Server) HandleReadFirstPart(request *wire.ReadFirstPart) transport.Message {
+func (s *Server) HandleReadFirstPart(request *wire.ReadFirstPart, timeout time.Duration) transport.Message {
 	if request.PartSize == 0 {
 		return wire.StatusMalformed.NewReply()
 	}
@@ -104,7 +111,7 @@ func (s *Server) HandleReadFirstPart(request *wire.ReadFirstPart) transport.Mess
 		return wire.StatusRefused.NewReply()
 	}
 	start, end := layout.GetBounds(partIndex)
-	return s.HandleReadPart(&wire.ReadPart{Key: request.Key, Size: entry.Size, Offset: uint32(start), Length: uint32(end - start)})
+	return s.HandleReadPart(&wire.ReadPart{Key: request.Key, Size: entry.Size, Offset: uint32(start), Length: uint32(end - start)}, timeout)
 }
 
 // GetLayout returns the parts of scatter.

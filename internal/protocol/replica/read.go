@@ -17,12 +17,12 @@ import (
 )
 
 // readStore reads from the local store and reports the latency to the governor.
-func (s *Server) readStore(key record.Key) (data []byte, err error) {
+func (s *Server) readStore(key record.Key, timeout time.Duration) (data []byte, err error) {
 	if !s.Store.Has(key) {
 		return nil, store.ErrNotFound
 	}
 	startedAt := s.Runtime.Now()
-	if busyErr := s.Store.RunRead(diskhealth.ReadRecord, diskhealth.ReadQueueTimeout, func() { data, err = s.Store.Get(key) }); busyErr != nil {
+	if busyErr := s.Store.RunRead(diskhealth.ReadRecord, getQueueTimeout(timeout), func() { data, err = s.Store.Get(key) }); busyErr != nil {
 		return nil, busyErr
 	}
 	if err == nil && len(data) <= SmallRecordSize {
@@ -40,7 +40,7 @@ func isCatchingUp(localState *membership.LocalState, now sched.Instant, keys rec
 }
 
 // HandleRead answers wire.MethodRead.
-func (s *Server) HandleRead(request *wire.Read) transport.Message {
+func (s *Server) HandleRead(request *wire.Read, timeout time.Duration) transport.Message {
 	keys, localState, now := record.Span(request.Key), s.Membership.GetLocalState(), s.Runtime.Now()
 	entry, isStored := s.Store.FindEntry(request.Key)
 	if isCatchingUp(localState, now, keys) && !request.LastResort && isStored {
@@ -52,7 +52,7 @@ func (s *Server) HandleRead(request *wire.Read) transport.Message {
 		}
 		return wire.Encode(wire.StatusTooLarge, new(wire.RecordSize(entry.Size)))
 	}
-	data, err := s.readStore(request.Key)
+	data, err := s.readStore(request.Key, timeout)
 	if err == nil {
 		s.Stage.YieldUplink(len(data))
 		return transport.Message{Kind: uint8(wire.StatusOK), Body: data}
@@ -66,7 +66,7 @@ func (s *Server) HandleRead(request *wire.Read) transport.Message {
 	// The local state must hold before and after the lookup: a fetch may have completed the range, or a prune may have followed a view change.
 	// VerifyDirectory can block for longer than a lease, so it precedes the second check.
 	mayVote := localState.MayVoteAbsent(now, keys) && localState.Revocations.FindHolders(request.Key).AllowsAbsentVote() && s.Store.GetFailure() == nil
-	if mayVote && s.Store.RunRead(diskhealth.ReadMetadata, diskhealth.ReadQueueTimeout, func() { mayVote = s.Store.VerifyDirectory() == nil }) != nil {
+	if mayVote && s.Store.RunRead(diskhealth.ReadMetadata, getQueueTimeout(timeout), func() { mayVote = s.Store.VerifyDirectory() == nil }) != nil {
 		return wire.StatusBusy.NewReply()
 	}
 	latest := s.Membership.GetLocalState()
@@ -90,7 +90,7 @@ const (
 )
 
 // HandleReadBatch answers wire.MethodReadBatch. An omission says nothing about a record.
-func (s *Server) HandleReadBatch(keys *wire.KeyList) transport.Message {
+func (s *Server) HandleReadBatch(keys *wire.KeyList, timeout time.Duration) transport.Message {
 	if len(*keys) > MaxReadBatchCount {
 		return wire.StatusMalformed.NewReply()
 	}
@@ -99,7 +99,7 @@ func (s *Server) HandleReadBatch(keys *wire.KeyList) transport.Message {
 	localState, startedAt := s.Membership.GetLocalState(), s.Runtime.Now()
 	for _, key := range *keys {
 		now := s.Runtime.Now()
-		if len(body) >= maxReadBatchBytes || now.Sub(startedAt) >= batchReadTimeout {
+		if len(body) >= maxReadBatchBytes || now.Sub(startedAt) >= min(batchReadTimeout, getQueueTimeout(timeout)) {
 			break
 		}
 		entry, isStored := s.Store.FindEntry(key)
@@ -108,7 +108,7 @@ func (s *Server) HandleReadBatch(keys *wire.KeyList) transport.Message {
 		}
 		if entry.Size > api.MaxBatchRecordSize {
 			entries = append(entries, entry)
-		} else if data, err := s.readStore(key); err == nil {
+		} else if data, err := s.readStore(key, getQueueTimeout(timeout)-now.Sub(startedAt)); err == nil {
 			entries, body = append(entries, entry), append(body, data...)
 		}
 	}
@@ -124,8 +124,8 @@ func IsMiss(status wire.Status) bool {
 }
 
 // HandleSignMiss answers wire.MethodSignMiss. It refuses unless HandleRead gives a miss that names no holder.
-func (s *Server) HandleSignMiss(query *wire.MissQuery) transport.Message {
-	reply := s.HandleRead(&wire.Read{Key: query.Key, Group: query.Group, SizeLimit: 1})
+func (s *Server) HandleSignMiss(query *wire.MissQuery, timeout time.Duration) transport.Message {
+	reply := s.HandleRead(&wire.Read{Key: query.Key, Group: query.Group, SizeLimit: 1}, timeout)
 	status := wire.Status(reply.Kind)
 	if !IsMiss(status) || len(reply.Body) > 0 {
 		return wire.StatusRefused.NewReply()

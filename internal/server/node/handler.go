@@ -49,7 +49,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 			})
 		})
 	case wire.MethodReadBatch:
-		return wire.Handle(request, n.replication.Replica.HandleReadBatch)
+		return wire.HandleWithTimeout(request, n.replication.Replica.HandleReadBatch)
 	case wire.MethodProveCopies:
 		return wire.Handle(request, func(header *wire.ProveCopies) transport.Message { return n.prune.HandleProveCopies(sender, header) })
 	case wire.MethodWritePart:
@@ -57,19 +57,19 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 			return n.replication.Relay.HandleWritePart(header, request)
 		})
 	case wire.MethodGatherPart:
-		return wire.Handle(request, n.replication.Relay.HandleGatherPart)
+		return wire.HandleWithTimeout(request, n.replication.Relay.HandleGatherPart)
 	case wire.MethodRead:
-		return wire.Handle(request, n.replication.Replica.HandleRead)
+		return wire.HandleWithTimeout(request, n.replication.Replica.HandleRead)
 	case wire.MethodCollectMisses:
 		return wire.Handle(request, n.replication.Reader.HandleCollectMisses)
 	case wire.MethodSignMiss:
-		return wire.Handle(request, n.replication.Replica.HandleSignMiss)
+		return wire.HandleWithTimeout(request, n.replication.Replica.HandleSignMiss)
 	case wire.MethodReadFirstPart:
-		return wire.Handle(request, n.replication.Replica.HandleReadFirstPart)
+		return wire.HandleWithTimeout(request, n.replication.Replica.HandleReadFirstPart)
 	case wire.MethodReadPart:
-		return wire.Handle(request, n.replication.Replica.HandleReadPart)
+		return wire.HandleWithTimeout(request, n.replication.Replica.HandleReadPart)
 	case wire.MethodDigestParts:
-		return wire.Handle(request, n.replication.Replica.HandleDigestParts)
+		return wire.HandleWithTimeout(request, n.replication.Replica.HandleDigestParts)
 	case wire.MethodSummarize:
 		return wire.Handle(request, func(header *wire.Summarize) transport.Message {
 			return n.replication.Summaries.HandleSummarize(sender, header)

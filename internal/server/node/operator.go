@@ -133,9 +133,9 @@ func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.
 	case wire.MethodAnnounceCheckpoint:
 		return wire.Handle(request, n.notary.Cache.HandleAnnouncement)
 	case wire.MethodListLog:
-		return n.replication.Replica.RunRequest(diskhealth.ReadLog, func() transport.Message { return wire.Handle(request, n.logKeeper.HandleList) })
+		return n.replication.Replica.RunRequest(diskhealth.ReadLog, request.Timeout, func() transport.Message { return wire.Handle(request, n.logKeeper.HandleList) })
 	case wire.MethodReadLog:
-		return n.replication.Replica.RunRequest(diskhealth.ReadLog, func() transport.Message { return wire.Handle(request, n.logKeeper.HandleRead) })
+		return n.replication.Replica.RunRequest(diskhealth.ReadLog, request.Timeout, func() transport.Message { return wire.Handle(request, n.logKeeper.HandleRead) })
 	case wire.MethodOfferLog:
 		return wire.Handle(request, func(offer *wire.OfferLog) transport.Message { return n.logKeeper.HandleOffer(sender.Position(), offer) })
 	case wire.MethodKeepLog:

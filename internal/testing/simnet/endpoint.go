@@ -48,7 +48,7 @@ func (e *Endpoint) Call(peer transport.Peer, class transport.Class, request tran
 		panic(fmt.Errorf("call of kind %d is addressed to the local node", request.Kind))
 	}
 	checkLimits(request)
-	c := &call{caller: e, peer: peer, done: done, request: Packet{From: e.publicKey, To: peer.PublicKey, Class: class, Message: request}}
+	c := &call{caller: e, peer: peer, done: done, deadline: e.network.scheduler.Now() + timeout, request: Packet{From: e.publicKey, To: peer.PublicKey, Class: class, Message: request}}
 	c.timer = e.network.scheduler.After(timeout, func() { c.fail(transport.ErrTimeout) })
 	e.network.send(&c.request, c.deliverRequest)
 }
@@ -61,11 +61,12 @@ func checkLimits(message transport.Message) {
 
 // call is a request that awaits its reply.
 type call struct {
-	caller  *Endpoint
-	peer    transport.Peer
-	request Packet
-	timer   *simsched.Timer
-	done    func(transport.Message, error) // nil once it has been called
+	caller   *Endpoint
+	peer     transport.Peer
+	request  Packet
+	deadline time.Duration
+	timer    *simsched.Timer
+	done     func(transport.Message, error) // nil once it has been called
 }
 
 func (c *call) deliverRequest() {
@@ -97,6 +98,7 @@ func (c *call) deliverRequest() {
 // runHandler returns the reply of callee's handler, and implements transport.Message.OnSlowHandler.
 func (c *call) runHandler(callee *Endpoint) transport.Message {
 	request, isReported := c.request.Message, false
+	request.Timeout = max(c.deadline-c.caller.network.scheduler.Now(), 1)
 	if request.OnSlowHandler != nil {
 		request.OnSlowHandler = nil
 		timer := c.caller.network.scheduler.After(transport.ProgressInterval, func() {
