@@ -282,6 +282,7 @@ func (l *Link) dropOvertaken(now sched.Instant) {
 			l.window.deliveredBytes += oldest.linkBytes
 		}
 		oldest.removeLinkBytes(now, oldest.linkBytes)
+		oldest.isOvertaken = true
 	}
 }
 

@@ -32,6 +32,8 @@ type Ticket struct {
 	// handlerTime is the latest time that a peer has reported for its disk.
 	handlerTime                            time.Duration
 	isHandlerRunning, isComplete, isClosed bool
+	// isOvertaken is set by Link.dropOvertaken, until the message is repeated.
+	isOvertaken bool
 
 	// members, parallel to group, is nil unless the request is a write that this node sends to its group.
 	group        placement.Group
@@ -59,7 +61,7 @@ func (t *Ticket) countWaiting(sign int) {
 }
 
 func (t *Ticket) start(now sched.Instant) {
-	t.sent = t.addLinkBytes(now)
+	t.sent, t.isOvertaken = t.addLinkBytes(now), false
 	if !t.hasParts {
 		t.link.messages = append(t.link.messages, t)
 	}
@@ -171,6 +173,15 @@ func (t *Ticket) IsOnDisk() bool {
 	t.link.mutex.Lock()
 	defer t.link.mutex.Unlock()
 	return t.isHandlerRunning
+}
+
+// IsOvertaken reports whether later messages have arrived, so that this one waits in no queue that all share.
+func (t *Ticket) IsOvertaken() (isOvertaken bool) {
+	t.update(func(now sched.Instant) {
+		t.link.dropOvertaken(now)
+		isOvertaken = t.isOvertaken
+	})
+	return isOvertaken
 }
 
 // TryRepeat reports whether a late message may be requested from one more peer. On a full link every message is late,

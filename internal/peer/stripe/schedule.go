@@ -39,6 +39,8 @@ const (
 	// A peer is also late once its oldest request has taken overtakenFactor times as long as a repetition that overtook it.
 	// Behind a queue that all peers share, a repetition takes as long as the original.
 	overtakenFactor = 6
+	// An idle TCP connection needs 3 round trips for slowStartWindow parts, and a new one as many for its first.
+	slowStartWindow, handshakeWindow = 3, 1
 )
 
 // request is one part in transfer with one peer.
@@ -66,6 +68,10 @@ type peerState struct {
 	// overtakenAfter, unless zero, is the latency of the last later request that finished one of the peer's parts first.
 	overtakenAfter time.Duration
 
+	// replyCount counts the peer's replies in this transfer. needsHandshake is its state at the start.
+	replyCount     int
+	needsHandshake bool
+
 	isFailed bool
 	// isLate hands the peer's parts to other peers, and isAbandoned stops the wait for it. Progress clears both.
 	isLate, isAbandoned bool
@@ -84,6 +90,12 @@ type schedule struct {
 	hedgesOnlySilence bool
 	// queueDelay is the usual latency of a request while the links are congested, and otherwise zero.
 	queueDelay time.Duration
+	// followsSlowStart lets each peer's window start small, and grow by one part with each reply.
+	followsSlowStart bool
+	// reorderMargin, unless zero, makes a connected peer without any reply late once a request that was sent that much later has succeeded.
+	// deliveredSentAt is the latest time at which a successful request was sent.
+	reorderMargin   time.Duration
+	deliveredSentAt sched.Instant
 	// minAbandonDelay is the least silence after which a stalled peer is abandoned.
 	minAbandonDelay time.Duration
 	// firstHedgeDelay, unless zero, is when one part is repeated although none has arrived, which a slow peer that has them all would prevent.
@@ -146,6 +158,9 @@ func (s *schedule) observeHealth(now sched.Instant, peerIndex int, health rpc.He
 		if peer.overtakenAfter > 0 && now.Sub(peer.requests[0].sentAt) > max(s.minHedgeDelay, overtakenFactor*peer.overtakenAfter) {
 			peer.isLate = true
 		}
+		if s.reorderMargin > 0 && peer.replyCount == 0 && !peer.needsHandshake && s.deliveredSentAt.Sub(peer.progressAt) > s.reorderMargin {
+			peer.isLate = peer.isLate || now.Sub(peer.progressAt) > s.minHedgeDelay
+		}
 		peer.isAbandoned = silence > max(timeout, s.minAbandonDelay) && (health.IsStalled || silence > abandonTimeout)
 	}
 }
@@ -179,10 +194,22 @@ func (s *schedule) assignParts(now sched.Instant, width int) (requests []request
 	return requests
 }
 
+// getWindow returns the most pending requests of a peer. More than its connection carries soon would only be withheld from faster peers.
+func (s *schedule) getWindow(peerIndex int) int {
+	switch peer := &s.peers[peerIndex]; {
+	case !s.followsSlowStart:
+		return s.window
+	case peer.needsHandshake:
+		return min(handshakeWindow+peer.replyCount, s.window)
+	default:
+		return min(slowStartWindow+peer.replyCount, s.window)
+	}
+}
+
 // choosePart prefers a part that is not in transfer, then one that only late peers have, then a hedge. It finds none for a peer with depth requests.
 func (s *schedule) choosePart(now sched.Instant, peerIndex, depth int, responsive peerSet) (partIndex int, found bool) {
 	pendingCount := len(s.peers[peerIndex].requests)
-	if pendingCount >= depth {
+	if pendingCount >= min(depth, s.getWindow(peerIndex)) {
 		return 0, false
 	}
 	for _, owners := range [...]peerSet{^peerSet(0), responsive} {
@@ -273,11 +300,12 @@ func (s *schedule) addRequest(added request) request {
 func (s *schedule) finishRequest(now sched.Instant, finished request, outcome Outcome) {
 	peer := &s.peers[finished.peerIndex]
 	peer.requests, peer.progressAt = slices.DeleteFunc(peer.requests, func(other request) bool { return other == finished }), now
+	peer.replyCount++
 	s.parts[finished.partIndex].pending &^= 1 << finished.peerIndex
 	switch outcome {
 	case PartDone:
 		s.totalLatency += now.Sub(finished.sentAt)
-		s.successCount++
+		s.successCount, s.deliveredSentAt = s.successCount+1, max(s.deliveredSentAt, finished.sentAt)
 		s.noteOvertaking(now, finished)
 		s.markDone(finished.partIndex)
 	case PeerFailed:

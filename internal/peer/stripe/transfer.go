@@ -91,6 +91,10 @@ func (t *Transfer) Run() bool {
 	}
 	if plan.partInterval = t.PartInterval; t.Class == transport.ClassRead && !plan.hedgesOnlySilence {
 		plan.useReadHedging()
+		plan.followsSlowStart, plan.reorderMargin = plan.connectionCount == 1, t.Client.GetBaseRoundTrip()/2
+		for index, peer := range t.Peers {
+			plan.peers[index].needsHandshake = !t.Client.IsConnected(peer)
+		}
 	}
 	startedAt, widenInterval := t.Runtime.Now(), max(minWidenInterval, widenRoundTripPercent*t.Client.GetBaseRoundTrip()/100)
 	if t.Class == transport.ClassRead { // A repeated part of an upload would cross a whole group's links.
@@ -132,7 +136,7 @@ func (t *Transfer) Run() bool {
 				return false
 			}
 			if outcome == PartDone {
-				t.Congestion.AddSample(t.Runtime.Now(), next.reply.Elapsed/hopCount, t.Client.GetBaseRoundTrip())
+				t.Congestion.AddSample(t.Runtime.Now(), (next.reply.Elapsed-next.reply.DialTime)/hopCount, t.Client.GetBaseRoundTrip())
 			}
 			plan.finishRequest(t.Runtime.Now(), next.request, outcome)
 		}

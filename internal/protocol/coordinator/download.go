@@ -23,6 +23,8 @@ const (
 	// A holder is worth its seek for minStripePartCount parts, and a handshake as well for minDialPartCount.
 	minStripePartCount = 3
 	minDialPartCount   = 6
+	// A single distant connection is limited by its slow start, so a further holder is worth both for minSlowStartPartCount parts.
+	minSlowStartPartCount = 2
 	// Above minBalancedBacklog, the holders' queues matter more than their round trips.
 	minBalancedBacklog = time.Second
 	// initialDownlinkBytes takes 13 s at 4 Mbit/s, which may be all that the holders have left for this node.
@@ -71,8 +73,12 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	others, connectedCount := s.RankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
 		return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
 	}))
-	plan := s.planParts(r.view, size)
+	plan := s.planReadParts(r.view, size)
 	width := min(1+(size-1)/(minStripePartCount*plan.scaledSize), max(1+connectedCount, size/(minDialPartCount*plan.scaledSize)))
+	if plan.windowFactor == slowStartWindowFactor {
+		width = max(width, size/(minSlowStartPartCount*plan.scaledSize))
+	}
+	others = moveToEnd(others, r.fanout.ListPending())
 	peers, result := slices.Insert(others, 0, holder), newDownload(stripe.Layout{Size: size, PartSize: limitPartSize(plan.partSize, s.downlink)})
 	if s.downlink.GetState().BacklogDelay > minBalancedBacklog {
 		s.sortByPendingParts(peers)
@@ -89,9 +95,16 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	return false
 }
 
+// moveToEnd returns members with those of unanswered last. Such a holder is likelier to be paused or busy than its ranking shows.
+func moveToEnd(members, unanswered []*identity.Member) []*identity.Member {
+	isUnanswered := func(member *identity.Member) bool { return slices.Contains(unanswered, member) }
+	last := slices.DeleteFunc(slices.Clone(members), func(member *identity.Member) bool { return !isUnanswered(member) })
+	return append(slices.DeleteFunc(members, isUnanswered), last...)
+}
+
 func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, ticket *flow.Ticket) bool {
 	s, layout := r.service, result.Layout
-	plan, hasOtherSize := s.planParts(r.view, layout.Size), map[*identity.Member]bool{}
+	plan, hasOtherSize := s.planReadParts(r.view, layout.Size), map[*identity.Member]bool{}
 	if link := s.downlink.GetState(); link.IsMeasured && link.BytesPerSecond < minParallelDownlinkRate {
 		plan.windowFactor, plan.extraConnectionCount = 1, 0
 	}

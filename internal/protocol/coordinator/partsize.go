@@ -23,7 +23,9 @@ const (
 	// Nothing in TCP spaces the initial windows of different connections, which together overflow a router's queue.
 	// So one transfer sends at most parallelRate bytes per second, which fits in 100 Mbit/s.
 	parallelRate = 10_500_000
-	// A transfer of minDialSize bytes outlasts a handshake.
+	// slowStartWindowFactor lets the window of a read on one connection grow for 5 round trips.
+	slowStartWindowFactor = 2
+	// An upload of minDialSize bytes outlasts a handshake.
 	minDialSize = 1 << 20
 )
 
@@ -66,4 +68,13 @@ func (s *peerClient) planParts(view *membership.View, size int) partPlan {
 		return partPlan{partSize: partSize, scaledSize: scaledSize, windowFactor: 1}
 	}
 	return partPlan{replica.ParallelPartSize, scaledSize, parallelWindowFactor, parallelConnectionCount, replica.ParallelPartSize * time.Second / parallelRate}
+}
+
+// planReadParts is planParts for a read. In a large network, parallel connections are ready only when the read ends, and are seldom used again.
+func (s *peerClient) planReadParts(view *membership.View, size int) partPlan {
+	partSize, scaledSize := s.choosePartSize()
+	if scaledSize == minPartSize && view.Ring.Len() > forwardingMemberCount {
+		return partPlan{partSize: partSize, scaledSize: scaledSize, windowFactor: slowStartWindowFactor}
+	}
+	return s.planParts(view, size)
 }

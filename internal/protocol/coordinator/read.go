@@ -201,7 +201,7 @@ func (s *Reader) isLeaseRenewedOnTime() bool {
 }
 
 func (r *readAttempt) buildRequest() transport.Message {
-	plan := r.service.planParts(r.view, replica.SmallRecordSize)
+	plan := r.service.planReadParts(r.view, replica.SmallRecordSize)
 	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(min(2*plan.partSize, replica.SmallRecordSize)), LastResort: r.isLastResort}
 	request.ShouldPrefetch = plan.scaledSize == minPartSize // A distant holder's seek fits in the round trip.
 	message := wire.Encode(wire.MethodRead, &request)
@@ -258,6 +258,7 @@ func (r *readAttempt) askGroup() bool {
 	hedgeDelay, sendCount := max(s.hedgeDelay.getUpperBound(hedgeDeviationCount), 2*s.Client.GetBaseRoundTrip()), 1
 	for onSlowHandler := ticket.NewHandlerObserver(); len(unasked) > 0; onSlowHandler = nil {
 		var dialTime time.Duration
+		isHedgePostponed := sendCount == 0
 		for ; sendCount > 0 && len(unasked) > 0; sendCount, unasked = sendCount-1, unasked[1:] {
 			dialTime = s.estimateDialTime(unasked[0])
 			request := r.buildRequest()
@@ -267,12 +268,16 @@ func (r *readAttempt) askGroup() bool {
 		if len(unasked) > 0 && !s.Client.IsConnected(unasked[0]) {
 			hedgeDelay = max(hedgeDelay, minDialHedgeDelay)
 		}
-		reply, ok := r.fanout.ReceiveUnlessStalled(min(hedgeDelay+dialTime, r.deadline.Sub(s.Runtime.Now())))
+		timeout := hedgeDelay + dialTime
+		if isHedgePostponed {
+			timeout = min(timeout, maxHedgeDelay)
+		}
+		reply, ok := r.fanout.ReceiveUnlessStalled(min(timeout, r.deadline.Sub(s.Runtime.Now())))
 		if ok && reply.GetStatus() != wire.StatusNoReply {
 			ticket.CompleteReply(len(reply.Body))
 		}
 		switch sendCount = 1; {
-		case !ok && s.Runtime.Now().Sub(startedAt) < s.getQueueingAllowance() && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
+		case !ok && s.Runtime.Now().Sub(startedAt) < s.getQueueingAllowance() && !ticket.IsOvertaken() && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
 			if sendCount, hedgeDelay = 0, max(hedgeDelay, maxHedgeDelay); !r.awaitQueuedReplies() {
 				return true
 			}

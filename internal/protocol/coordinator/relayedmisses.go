@@ -51,6 +51,14 @@ func (r *readAttempt) collectMisses(relay *identity.Member, unasked []*identity.
 	if targets == nil {
 		return unasked
 	}
+	// The connected members of the group answer meanwhile.
+	unasked = slices.DeleteFunc(unasked, func(member *identity.Member) bool {
+		isDirect := !slices.Contains(targets, member)
+		if isDirect {
+			r.send(member)
+		}
+		return isDirect
+	})
 	request := wire.CollectMisses{Query: wire.MissQuery{Key: r.key, Group: r.group.ComputeID()}}
 	s.Runtime.FillRandom(request.Query.Nonce[:])
 	for _, target := range targets {
