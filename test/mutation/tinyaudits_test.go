@@ -19,7 +19,10 @@ func init() {
 			{scheduler, "finished.survey.isSkipped && result.lacksProvers()", "false"},
 		}},
 		{"silent provers get no ping", detectByTest("protocol/prune", "TestTinyCellIsPrunedOnceASixthProverIsReady"), []edit{
-			{"protocol/prune/round.go", "; now < r.pingAt {", "; true {"},
+			{"protocol/prune/round.go", "if !r.isUnsteered || target.state", "if true || target.state"},
+		}},
+		{"a busy prover fails a tiny audit", detectByTest("protocol/prune", "TestBusyProverIsChallengedAgain"), []edit{
+			{"protocol/prune/round.go", "delay = 2 * r.margin", "isTransient = false"},
 		}},
 		{"false readiness escapes the retry budget", detectByTest("testing/sim", "TestBlockedCellsShareOneRetryRate"), []edit{
 			{"protocol/prune/cell.go", "c.wait.isTrusted = false", ""},

@@ -1,7 +1,6 @@
 package prune
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -48,8 +47,6 @@ type round struct {
 	lastActiveAt sched.Instant
 	// An unsteered round asks for no estimates. From hedgeAt, unless it is zero, it takes its last member for late.
 	hedgeAt sched.Instant
-	// From pingAt, unless it is zero, it pings the members that have not answered.
-	pingAt sched.Instant
 
 	// digests and verifier are nil until the pruner has read its own copies.
 	digests                             []proof.Digest
@@ -102,13 +99,10 @@ func (r *round) collectProofs() {
 	r.withdrawChallenges()
 }
 
-// checkStall reports whether target has stalled. An unsteered round sends no query that would show that, so it pings
-// the members that are silent long after most others have answered.
+// checkStall reports whether target has stalled. An unsteered round sends no query that would show that, so it pings the members
+// that are silent while others have answered. It does so only after getBatchTime, because a false stall voids the others' proofs.
 func (r *round) checkStall(target *prover, now sched.Instant) bool {
-	if !r.isUnsteered || target.state != stateChallenged || countProvers(r.provers, (*prover).hasAnswered) < quorum.Majority(quorum.GroupSize)-1 {
-		return r.service.isStalled(target.member)
-	}
-	if r.pingAt = cmp.Or(r.pingAt, now.Add(now.Sub(r.startedAt)+r.margin)); now < r.pingAt {
+	if !r.isUnsteered || target.state != stateChallenged || now.Sub(r.startedAt) < r.service.getBatchTime() || !slices.ContainsFunc(r.provers, (*prover).hasAnswered) {
 		return r.service.isStalled(target.member)
 	}
 	return r.service.Client.CheckHealth(target.member, transport.ClassAudit, target.challengedAt).IsStalled
@@ -250,9 +244,12 @@ func (r *round) recordRefusal(target *prover, message rpc.Reply, status wire.Sta
 	target.state, target.reason, target.failureCount = stateFailed, status.String(), target.failureCount+1
 	// A member with another view has probably not seen the latest change yet. The other members' work need not be repeated.
 	hasOtherView := r.service.Membership.SyncTableOnMismatch(message) != nil
-	isTransient := status == wire.StatusBusy && !r.isUnsurveyed || hasOtherView && r.isGroupCurrent()
+	isTransient, delay := status == wire.StatusBusy || hasOtherView && r.isGroupCurrent(), retryDelay
+	if status == wire.StatusBusy && r.isUnsurveyed { // No survey has seen a short queue, so the member needs time to work it off.
+		delay = 2 * r.margin
+	}
 	if isTransient && target.failureCount < maxFailureCount {
-		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*retryDelay)
+		target.state, target.retryAt = stateSpare, r.service.Runtime.Now().Add(time.Duration(target.failureCount)*delay)
 	}
 }
 

@@ -489,9 +489,10 @@ func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditR
 
 func (s *scheduler) reportBlockedCells() {
 	var blocked []api.BlockedCell
+	now := s.service.Runtime.Now()
 	for _, state := range s.cells {
 		if state.reason != "" {
-			blocked = append(blocked, api.BlockedCell{Range: state.cell.Range, Reason: state.reason, Members: append([]api.BlockingMember{}, state.blockers...)})
+			blocked = append(blocked, api.BlockedCell{Range: state.cell.Range, Reason: state.reason, Members: state.wait.updateBlockers(state.blockers, now)})
 		}
 	}
 	s.service.mutex.Lock()

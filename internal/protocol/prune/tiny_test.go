@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -59,6 +60,39 @@ func TestPausedProverFailsNoTinyAudit(t *testing.T) {
 	}
 }
 
+func TestBusyProverIsChallengedAgain(t *testing.T) {
+	n, pruner := startTinyNetwork(t, 1, 4)
+	n.nodes[0].process.Pause()
+	busyUntil := n.scheduler.Now() + time.Second
+	n.nodes[1].intercept = func(request transport.Message) (transport.Message, bool) {
+		return wire.StatusBusy.NewReply(), wire.Method(request.Kind) == wire.MethodChallenge && n.scheduler.Now() < busyUntil
+	}
+	pruner.Start()
+	n.waitForSurplus(0, 3*time.Second)
+	if failedCount := pruner.failedAuditCount.Load(); failedCount != 0 || n.countReads() != 4*quorum.GroupSize {
+		t.Errorf("%d audits failed after %d reads, expected 0 and %d", failedCount, n.countReads(), 4*quorum.GroupSize)
+	}
+}
+
+func TestBlockedCellNamesOnlyItsPresentBlockers(t *testing.T) {
+	n, pruner := startTinyNetwork(t, 1, 4)
+	recovered, catchingUp, paused := n.nodes[0], n.nodes[1], n.nodes[2]
+	catchingUp.Membership.ReportLostRecords(record.RangeSet{record.FullRange})
+	for _, node := range n.nodes[:3] {
+		node.process.Pause()
+	}
+	pruner.Start()
+	n.scheduler.RunFor(2 * pruner.getBatchTime())
+	recovered.process.Resume()
+	catchingUp.process.Resume()
+	n.scheduler.RunFor(2 * pruner.getAwaitTimeout())
+	var status api.Status
+	expected := []api.BlockingMember{{Position: catchingUp.position, Reason: reasonNotReady}, {Position: paused.position, Reason: wire.StatusNoReply.String()}}
+	if pruner.AddStatus(&status); len(status.BlockedCells) != 1 || !slices.Equal(status.BlockedCells[0].Members, expected) {
+		t.Errorf("BlockedCells = %+v, expected one with the members %+v", status.BlockedCells, expected)
+	}
+}
+
 func TestTinyCellIsPrunedOnceASixthProverIsReady(t *testing.T) {
 	for name, testCase := range map[string]struct{ block, unblock func(*testNode) }{
 		"paused":      {func(node *testNode) { node.process.Pause() }, func(node *testNode) { node.process.Resume() }},
@@ -69,7 +103,7 @@ func TestTinyCellIsPrunedOnceASixthProverIsReady(t *testing.T) {
 			testCase.block(n.nodes[0])
 			testCase.block(n.nodes[1])
 			pruner.Start()
-			n.scheduler.RunFor(3 * time.Second)
+			n.scheduler.RunFor(2 * pruner.getBatchTime())
 			if len(pruner.blockedCells) != 1 || len(pruner.blockedCells[0].Members) != 2 {
 				t.Fatalf("blockedCells = %+v, expected one with 2 members", pruner.blockedCells)
 			}

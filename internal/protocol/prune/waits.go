@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
@@ -21,6 +22,8 @@ const (
 	supersedeDelay = 250 * time.Millisecond
 	// maxAwaitBackoff bounds the time between two requests that end early without a ready cell, as those to a stopped process do.
 	maxAwaitBackoff = 2 * time.Second
+
+	reasonNotReady = "responds again, but cannot give proofs yet"
 )
 
 // awaitedProver is a member that a cell waits for.
@@ -31,6 +34,8 @@ type awaitedProver struct {
 	// request is the latest one that includes the cell, or nil.
 	request *awaitRequest
 	isReady bool
+	// hasAnswered reports that a request has expired at the member.
+	hasAnswered bool
 }
 
 // cellWait ends once requiredCount of provers are ready, or at deadline. The zero value has ended.
@@ -58,6 +63,22 @@ func (w *cellWait) listPending(now sched.Instant) []*awaitedProver {
 		return nil
 	}
 	return pending
+}
+
+// updateBlockers returns a copy of blockers, which predate the wait, with what the members have answered until now.
+func (w *cellWait) updateBlockers(blockers []api.BlockingMember, now sched.Instant) []api.BlockingMember {
+	updated, isPending := []api.BlockingMember{}, w.listPending(now) != nil
+	for _, blocker := range blockers {
+		index := slices.IndexFunc(w.provers, func(awaited *awaitedProver) bool { return awaited.position == blocker.Position })
+		if isPending && index >= 0 && w.provers[index].isReady {
+			continue
+		}
+		if isPending && index >= 0 && w.provers[index].hasAnswered && blocker.Reason == wire.StatusNoReply.String() {
+			blocker.Reason = reasonNotReady
+		}
+		updated = append(updated, blocker)
+	}
+	return updated
 }
 
 // awaitRequest is one request of wire.MethodAwaitProver.
@@ -146,5 +167,8 @@ func (s *scheduler) applyAwaitReply(request *awaitRequest, message rpc.Reply) {
 		}
 	case s.awaitRequests[request.position] == request:
 		s.service.auditWaitCount.Add(1)
+		for _, awaited := range request.provers {
+			awaited.hasAnswered = true
+		}
 	}
 }

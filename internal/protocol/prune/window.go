@@ -140,7 +140,7 @@ type lateMembers map[placement.Position]sched.Instant
 // addResults records the members that did not answer their challenges before the end of the round.
 func (l lateMembers) addResults(now sched.Instant, provers []*prover) {
 	for _, current := range provers {
-		if current.wasCanceled || current.state == stateFailed {
+		if current.wasCanceled || current.state == stateFailed || current.state == stateSpare && current.failureCount > 0 {
 			l[current.member.Position()] = now.Add(lateMemberLifetime)
 		}
 	}
