@@ -154,7 +154,7 @@ type Status struct {
 	Synchronized bool `json:"synchronized"`
 	// NotSynchronizedReason is set whenever Synchronized is false.
 	NotSynchronizedReason string `json:"not_synchronized_reason,omitempty"`
-	// AwaitedMembers has up to 64 members for which the copies of a join or the comparisons of incomplete cells wait.
+	// AwaitedMembers has up to 64 members for which a join, its confirmation or the comparisons of incomplete cells wait.
 	AwaitedMembers []BlockingMember `json:"awaited_members,omitempty"`
 
 	Responsibility    record.RangeSet `json:"responsibility"`

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ type creator struct {
 	// verified has the keys whose checkpoints were found valid since distrustEpoch, and stay so until the node loses records.
 	verified      record.RangeSet
 	distrustEpoch voting.Epoch
+	// settled has the ranges in which every cell had each checkpoint that it can need, and the nearby tenures of that time.
+	// A change of the view touches few rings, so a pass skips the others. It is reset with verified.
+	settled map[record.Range][]voting.Tenure
 	// isImporting is true while the resolved keys are those of an upgraded ledger, which need no lease.
 	isImporting bool
 }
@@ -104,6 +108,9 @@ func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered cov
 	if len(due) == 0 || !c.isLoaded || !c.mayCreate(c.Membership.GetLocalState()) {
 		return len(due) == 0
 	}
+	for _, coverage := range due {
+		c.removeSettled(record.RangeSet{coverage.Keys})
+	}
 	isFinished = true
 	err := c.Log.Append(func(yield func(checkpointlog.Checkpoint) bool) {
 		for _, coverage := range due {
@@ -123,31 +130,54 @@ func (c *creator) saveCheckpoints(due cellreport.CoverageList, selectCovered cov
 // required activation that it may cover. unresolved has the complete cells that lack one, and need another comparison first. The caller holds mutex.
 func (c *creator) listDueCoverage(localState *membership.LocalState, keys record.RangeSet) (due cellreport.CoverageList, unresolved record.RangeSet) {
 	if epoch := localState.Ledger.GetDistrustEpoch(); epoch != c.distrustEpoch {
-		c.verified, c.distrustEpoch = nil, epoch
+		c.verified, c.settled, c.distrustEpoch = nil, nil, epoch
 	}
 	c.verified = c.verified.Intersect(localState.Retained)
-	resolved := localState.Ledger.ListResolvedKeys()
+	c.removeSettled(localState.Retained.Complement())
+	resolved, markers := localState.Ledger.ListResolvedKeys(), localState.ListMarkers()
 	outdated := localState.Ledger.ListKeys(voting.StateComplete).Subtract(resolved)
 	for _, bounds := range splitAtRings(keys, localState.Ring.GetRingCount()) {
 		nearby := localState.ListEvictedTenures(bounds, 0)
+		// The members near the ends of bounds include those near each of its cells.
+		tenures, isSettled := slices.Concat(nearby, markers, localState.ListActivations(bounds, 0)), resolved.Covers(bounds)
+		if previous, isKnown := c.settled[bounds]; isKnown && isSettled && slices.Equal(previous, tenures) && c.Log.HasLists(bounds) {
+			continue
+		}
 		for _, part := range outdated.Intersect(record.RangeSet{bounds}) {
-			if !c.hasCheckpoint(part, slices.Concat(nearby, localState.ListMarkers(), localState.ListRequiredActivations(part))) {
+			if !c.hasCheckpoint(part, slices.Concat(nearby, markers, localState.ListRequiredActivations(part))) {
 				unresolved = record.AppendRange(unresolved, part)
 			}
 		}
 		var evicted []voting.Tenure
 		for cell := range localState.Ring.SplitCells(resolved.Intersect(record.RangeSet{bounds})) {
 			required := slices.Concat(nearby, localState.ListRequiredActivations(cell.Range))
-			if c.hasCheckpoint(cell.Range, selectCoverable(localState, cellreport.Coverage{Keys: cell.Range, Evicted: required})) {
+			coverable := selectCoverable(localState, cellreport.Coverage{Keys: cell.Range, Evicted: required})
+			if c.hasCheckpoint(cell.Range, coverable) {
+				isSettled = isSettled && len(coverable) == len(required)+len(markers)
 				continue
 			}
-			if evicted == nil {
+			if isSettled = false; evicted == nil {
 				evicted = localState.ListEvictedTenures(bounds, coverageMargin)
 			}
 			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: slices.Concat(evicted, localState.ListActivations(cell.Range, coverageMargin))})
 		}
+		if isSettled {
+			c.addSettled(bounds, tenures)
+		}
 	}
 	return due, unresolved
+}
+
+func (c *creator) addSettled(bounds record.Range, tenures []voting.Tenure) {
+	if c.removeSettled(record.RangeSet{bounds}); c.settled == nil {
+		c.settled = map[record.Range][]voting.Tenure{}
+	}
+	c.settled[bounds] = tenures
+}
+
+// removeSettled removes the ranges that overlap keys.
+func (c *creator) removeSettled(keys record.RangeSet) {
+	maps.DeleteFunc(c.settled, func(bounds record.Range, _ []voting.Tenure) bool { return keys.Overlaps(bounds) })
 }
 
 // mayCreate is false on a stale side, whose comparisons miss the records of the other side.

@@ -102,7 +102,7 @@ func (s *Service) lockLog() (unlock func()) {
 func (s *Service) loadLog() {
 	err := s.Log.Load()
 	if s.creator != nil {
-		s.creator.verified = nil // The checkpoints of this load are unverified.
+		s.creator.verified, s.creator.settled = nil, nil // The checkpoints of this load are unverified.
 	}
 	now := s.Runtime.Now()
 	if errors.Is(err, checkpointlog.ErrReadFailed) {

@@ -26,6 +26,9 @@ const (
 	reasonNoUsableReply   = "no usable reply"
 	reasonTableNotCurrent = "table not current"
 	reasonUnreadable      = "unreadable data"
+	reasonStillJoining    = "still joining"
+	reasonNoPingReply     = "no reply before the activation"
+	reasonNoConfirmation  = "no confirmation"
 	reasonEvicted         = "evicted"
 )
 
@@ -174,12 +177,21 @@ func (c *comparison) describeAwaited(verdict voting.Verdict) (awaited []api.Bloc
 	return awaited
 }
 
-// ListAwaitedMembers returns the members for which the node's copies and incomplete cells wait, ascending by position.
+// ListAwaitedMembers returns the members for which the node's join, confirmations and incomplete cells wait, ascending by position.
 func (s *Service) ListAwaitedMembers() (awaited []api.BlockingMember) {
 	localState := s.config.Membership.GetLocalState()
 	for keys, last := range s.comparisons.attempts.listCurrent(localState) {
 		if state := localState.Ledger.GetState(keys); last.isCopy == (state == voting.StateOutside) && state != voting.StateComplete {
 			awaited = append(awaited, last.awaited...)
+		}
+	}
+	for reason, positions := range map[string][]placement.Position{
+		reasonStillJoining:   s.Joiner.listAwaitedJoiners(localState.View),
+		reasonNoPingReply:    s.config.Membership.ListUnreachedMembers(),
+		reasonNoConfirmation: s.config.Membership.ListUnawareMembers(),
+	} {
+		for _, position := range positions {
+			awaited = append(awaited, api.BlockingMember{Position: position, Reason: reason})
 		}
 	}
 	slices.SortFunc(awaited, func(a, b api.BlockingMember) int {

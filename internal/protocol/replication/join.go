@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -20,6 +22,8 @@ const (
 	waveDelay = time.Second
 	// minCopyStepInterval spaces the steps of a copy on a fast link. Each step makes every neighbor build a view and split its audits.
 	minCopyStepInterval = 4 * time.Second
+	// remainderWaitFactor bounds the copies that a join wastes on keys which other joining members will take.
+	remainderWaitFactor = 16
 )
 
 // pieceEvent is the end of a task of a join.
@@ -84,6 +88,24 @@ type Joiner struct {
 	summaries   *summary.Batcher
 	comparisons *comparisonService
 	deferrals   *deferralService
+	// awaitedKeys is nil, or the keys that the join leaves to other joining members while it has no others to copy.
+	awaitedKeys atomic.Pointer[record.RangeSet]
+}
+
+// listAwaitedJoiners returns the other joining members that have yet to take keys from this joining node's range, once it waits only for that.
+func (s *Joiner) listAwaitedJoiners(view *membership.View) (positions []placement.Position) {
+	keys := s.awaitedKeys.Load()
+	if keys == nil || view.Self.GetState() != identity.StateJoining {
+		return nil
+	}
+	for cell := range view.GetFutureRing().SplitCells(keys.Intersect(view.Retained)) {
+		for _, member := range view.GetMembers(cell.Group) {
+			if member.GetState() == identity.StateJoining && member != view.Self && !member.Reach.Covers(cell.Range) {
+				positions = append(positions, member.Position())
+			}
+		}
+	}
+	return positions
 }
 
 // runJoin takes over the node's range step by step whenever the node is joining.
@@ -170,11 +192,27 @@ func (j *join) listMissingKeys(view *membership.View, now sched.Instant) record.
 	if j.view != view {
 		j.view, j.future = view, view.GetFutureRing().FindResponsibility(view.Self.Position())
 	}
-	missing := j.future.Subtract(j.copied)
-	if j.wait.update(now.Sub(j.startedAt), len(missing) == 0, 2*j.service.getMaxRetryDelay()) {
-		missing = view.Retained.Subtract(j.copied)
+	if missing := j.future.Subtract(j.copied); len(missing) > 0 {
+		j.service.awaitedKeys.Store(nil)
+		j.wait.update(now.Sub(j.startedAt), false, 0)
+		return missing
 	}
-	return missing
+	remainder, margin := view.Retained.Subtract(j.copied), 2*j.service.getMaxRetryDelay()
+	isOverdue := j.wait.update(now.Sub(j.startedAt), true, margin)
+	if j.wait.updateRemainder(measureKeySpace(remainder)/measureKeySpace(view.Retained), margin) || isOverdue {
+		j.service.awaitedKeys.Store(nil)
+		return remainder
+	}
+	j.service.awaitedKeys.Store(&remainder)
+	return nil
+}
+
+// measureKeySpace returns the number of keys in units of 2^192, rounded up.
+func measureKeySpace(keys record.RangeSet) (size float64) {
+	for _, part := range keys {
+		size += float64(binary.BigEndian.Uint64(part.Last[:])-binary.BigEndian.Uint64(part.First[:])) + 1
+	}
+	return size
 }
 
 // joinWait is the time for which a join has waited for other joining members to take the rest of its range. The zero value is ready.
@@ -182,6 +220,23 @@ type joinWait struct {
 	// elapsed is the age of the join at the latest update. The part waitedDuration of it was spent waiting, and the rest copying.
 	elapsed, waitedDuration time.Duration
 	isWaiting               bool
+	// remainingShare is the part of the node's range that was left to the others at the age shrunkAt, when it last shrank.
+	remainingShare float64
+	shrunkAt       time.Duration
+	// hasExpired keeps the node's own copy of the remainder from restarting the wait.
+	hasExpired bool
+}
+
+// updateRemainder follows an update of a waiting join. It reports whether remainingShare has not shrunk for margin plus
+// remainderWaitFactor times the duration of its copy. One paused or slow member would otherwise keep all joining neighbors waiting.
+func (w *joinWait) updateRemainder(remainingShare float64, margin time.Duration) bool {
+	if w.remainingShare == 0 || remainingShare < w.remainingShare {
+		w.shrunkAt = w.elapsed
+	}
+	w.remainingShare = remainingShare
+	copyDuration := time.Duration(remainingShare * float64(w.elapsed-w.waitedDuration))
+	w.hasExpired = w.hasExpired || w.elapsed-w.shrunkAt >= remainderWaitFactor*copyDuration+margin
+	return w.hasExpired
 }
 
 // update reports whether the join, at age elapsed, is waiting and has done so for margin plus twice the time of its own copy.

@@ -24,3 +24,23 @@ func TestFurtherCopyDoesNotRestartTheWaitOfAJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinWaitsBrieflyForASmallRemainder(t *testing.T) {
+	var wait joinWait
+	for _, step := range []struct {
+		seconds        time.Duration
+		remainingShare float64
+		expected       bool
+	}{
+		{100, 0.5, false},
+		{150, 0.01, false}, // The copy of that share takes 1 s.
+		{166, 0.01, false},
+		{167, 0.01, true},
+		{168, 0.005, true},
+	} {
+		wait.update(step.seconds*time.Second, true, time.Second)
+		if actual := wait.updateRemainder(step.remainingShare, time.Second); actual != step.expected {
+			t.Errorf("updateRemainder at %d s = %t, expected %t", step.seconds, actual, step.expected)
+		}
+	}
+}

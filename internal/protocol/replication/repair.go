@@ -103,7 +103,8 @@ type repairScheduler struct {
 	// unresolved has the keys to compare with a sample as soon as they are not running.
 	unresolved record.RangeSet
 	// resolveAt is the time of the next comparison of the cells that still have former holders, or zero.
-	resolveAt sched.Instant
+	resolveAt         sched.Instant
+	hasNoFormerHolder bool
 	// confirmationDueAt ends the wait for a confirmation. It is zero while every key is confirmed.
 	confirmationDueAt sched.Instant
 	// unconfirmed has the keys whose comparison began before their confirmation, and so is repeated as soon as that arrives.
@@ -324,13 +325,18 @@ func (r *repairScheduler) collectRequests(localState *membership.LocalState, hin
 		}
 	}
 	isResolveDue, hasFormerHolder := r.resolveAt != 0 && now >= r.resolveAt, false
+	// The last pass found no holder in the node's range, and only an event or another range can add one.
+	isIdle := r.hasNoFormerHolder && slices.Equal(localState.Responsibility, r.previous.Responsibility)
 	for holder := range localState.Ledger.WalkFormerHolders() {
-		if !slices.ContainsFunc(holder.Keys, localState.Responsibility.Overlaps) {
+		hasDeparted := localState.View != r.previous.View && isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(localState.GetMember(holder.Position))
+		hasEvent := hasDeparted || isResolveDue || len(displaced) > 0 || holder.IsAddedSince(r.previous.Ledger.GetEpoch())
+		// A wave leaves hundreds of holders with many ranges each, and every finished comparison causes a pass.
+		if !hasEvent && (hasFormerHolder || isIdle) || !slices.ContainsFunc(holder.Keys, localState.Responsibility.Overlaps) {
 			continue
 		}
 		hasFormerHolder = true
 		r.unresolved = r.unresolved.Add(displaced.Intersect(holder.Keys)...)
-		if isInGroups(r.previous.GetMember(holder.Position)) && !isInGroups(localState.GetMember(holder.Position)) {
+		if hasDeparted {
 			if len(r.departed) == 0 {
 				maxDelay := min(time.Duration(localState.ActiveCount+1)*departureDelayPerMember, maxDepartureDelay)
 				r.departedDueAt = now.Add(maxDelay - time.Duration(sched.DrawInt(s.Runtime, int(maxDelay/2))))
@@ -348,7 +354,7 @@ func (r *repairScheduler) collectRequests(localState *membership.LocalState, hin
 	if now >= r.departedDueAt {
 		r.unresolved, r.departed, r.evicted = r.unresolved.Add(r.departed...), nil, nil
 	}
-	if isResolveDue || !hasFormerHolder {
+	if r.hasNoFormerHolder = !hasFormerHolder; isResolveDue || !hasFormerHolder {
 		r.resolveAt = 0
 	} else if r.resolveAt == 0 {
 		r.resolveAt = now.Add(sched.AddJitter(s.Runtime, s.Network.LeaseDuration()))
