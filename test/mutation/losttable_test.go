@@ -7,7 +7,7 @@ func init() {
 		}},
 		{"emptied founders start a network", detectByTest("testing/sim", "TestEmptiedFoundersGiveNoAbsentVote"), []edit{
 			{"rules/lifecycle/table.go", "return s != TableLost", "return true"},
-			{"protocol/membership/localstate.go", "!s.IsTableCurrent || s.MayLackTombstones {", "!s.IsTableCurrent {"},
+			{"protocol/membership/localstate.go", "s.IsTableCurrent && !s.MayLackTombstones", "s.IsTableCurrent"},
 		}},
 		{"the first-start file stays", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
 			{"protocol/membership/statestore.go", "s.firstStartFile.Remove()", "error(nil)"},

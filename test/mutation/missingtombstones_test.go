@@ -3,6 +3,7 @@ package mutation
 func init() {
 	restored := detectByTest("testing/sim", "TestRestoredMembersWaitForTombstonesWithoutATimeout")
 	emptied := detectByTest("testing/sim", "TestEmptiedPanelsWaitForAnIntactTable")
+	outdated := detectByTest("testing/sim", "TestOutdatedTableIsNoSourceOfTombstones")
 	registerMutations("missing tombstones", []mutation{
 		{"the copy of the panel has a timeout", restored, []edit{
 			{"protocol/membership/tablesync.go", "sched.Sleep(r.runtime, r.network.LeaseDuration())", "break"},
@@ -11,6 +12,7 @@ func init() {
 			{"protocol/membership/tombstonepull.go", "isAnswered && pull.unconfirmed == nil", "isAnswered"},
 		}},
 		{"an emptied member is a source", emptied, []edit{{"protocol/membership/tombstonepull.go", " && !reply.MayLackTombstones", ""}}},
+		{"a table from before later joins is a source", outdated, []edit{{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.shows", "false && localState.shows"}}},
 		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
 	})
 }

@@ -18,7 +18,7 @@ func init() {
 			{"protocol/membership/memberview/distant.go", "member.GetState() == identity.StateActive", "false"},
 		}},
 		{"a table is current without the tombstones", detectByTest("testing/sim", emptied+"/evicted"), []edit{
-			{"protocol/membership/localstate.go", "!s.IsTableCurrent || s.MayLackTombstones", "false"},
+			{"protocol/membership/localstate.go", "s.IsTableCurrent && !s.MayLackTombstones", "true"},
 		}},
 		{"a table is current without the statements", detectByTest("testing/sim", emptied+"/retired"), []edit{
 			{"protocol/statements/exchange.go", "s.fetchPages(peer, transport.ClassControl)\n\treturn err", "s.fetchPages(peer, transport.ClassRepair)\n\t_ = err\n\treturn nil"},

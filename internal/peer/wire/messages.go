@@ -68,7 +68,7 @@ type HeartbeatReply struct {
 	Testimony uint8
 	// HangDuration qualifies DiskFailed, as in lease.DiskReport.
 	HangDuration time.Duration
-	// MayLackTombstones is that of the replier's membership.LocalState.
+	// MayLackTombstones is that of the replier's membership.LocalState, and also true until its table is current.
 	MayLackTombstones bool
 }
 

@@ -37,8 +37,8 @@ type LocalState struct {
 	IsAwaitingTombstones bool
 	// IsTableCurrent reports that the view has the members, tombstones and statements that the panel had at the start of the latest lease.
 	IsTableCurrent bool
-	// MayLackTombstones is true from a start without an established table, except a founder's first, until the node has every tombstone
-	// of a member for which it is false. A whole panel can have lost its tables, and then agree on an empty list. It survives restarts.
+	// MayLackTombstones is true from a start without an established table, except a founder's first, and from a record that showsMissedHistory.
+	// It lasts until the node has every tombstone of a member that hasEveryTombstone. A whole panel can have lost its tables, and then agree on an empty list. It survives restarts.
 	MayLackTombstones bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
@@ -75,9 +75,17 @@ func (s *LocalState) MayVoteAbsent(now sched.Instant, keys record.Range) bool {
 	return s.HasSupport(now) && s.Ledger.GetState(keys) == voting.StateComplete
 }
 
+func (s *LocalState) hasEveryTombstone() bool { return s.IsTableCurrent && !s.MayLackTombstones }
+
+// showsMissedHistory reports whether member, which supersedes previous unless that is nil, has joined and become active while the node was away.
+// The table may then be from a backup or from the network file, and lack any number of other members that have come and been evicted.
+func (s *LocalState) showsMissedHistory(member, previous *identity.Member) bool {
+	return !s.IsTableCurrent && previous == nil && member.GetState() == identity.StateActive
+}
+
 // ReportNearbyEvictions is ListNearbyEvictions, unless the view may lack some.
 func (s *LocalState) ReportNearbyEvictions(keys record.Range) voting.NearbyEvictions {
-	if !s.IsTableCurrent || s.MayLackTombstones {
+	if !s.hasEveryTombstone() {
 		return voting.NearbyEvictions{IsOmitted: true}
 	}
 	return s.ListNearbyEvictions(keys)

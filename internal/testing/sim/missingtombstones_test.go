@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -109,22 +107,27 @@ func TestEmptiedMembersWaitForAnUnconfirmedEviction(t *testing.T) {
 	}
 }
 
-// This is TestEmptiedPanelsWaitForAnIntactTable with one founder that is restored from before the holder's join.
-func TestKnownBugRestoredTablePassesForAnIntactOne(t *testing.T) {
+// This is TestEmptiedPanelsWaitForAnIntactTable with one founder whose table is from before the holder's join.
+func TestOutdatedTableIsNoSourceOfTombstones(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "tombstones-given-up", groupSize, func(f *guardFixture) error {
-		restored := f.members[groupSize-1]
-		backup := restored.disk.fs.CloneDurable()
-		holder, tracked, newcomers := f.evictHolderBehindNewcomers()
-		clear(f.recordsByKey) // checkAbsentVote would end the run before the read returns.
-		for _, m := range newcomers {
-			f.wipeDisk(m)
-		}
-		f.restoreSnapshot(restored, backup)
-		group := f.startBesideSilentMembers(tracked.Key, append(newcomers, restored))
-		if err := f.readThrough(group[0], tracked.Key); errors.Is(err, api.ErrNotFound) {
-			return fmt.Errorf("a saved record is on %v, and its read returned: %w", holder, err)
-		}
-		return nil
-	})
+	for name, isIsolated := range map[string]bool{"it hears the intact members": false, "it hears only emptied members": true} {
+		runGuardTest(t, name, groupSize, func(f *guardFixture) {
+			intact, restored := slices.Clone(f.members[:groupSize-1]), f.members[groupSize-1]
+			backup := restored.disk.fs.CloneDurable()
+			_, tracked, newcomers := f.evictHolderBehindNewcomers()
+			for _, m := range newcomers {
+				f.wipeDisk(m)
+			}
+			f.restoreSnapshot(restored, backup)
+			if isIsolated {
+				f.addFilter(wire.MethodHeartbeat, func(packet *simnet.Packet, sender, receiver *member) {
+					packet.IsDropped = packet.IsDropped || packet.Request != nil && slices.Contains(intact, sender) && receiver == restored
+				})
+			}
+			group := f.startBesideSilentMembers(tracked.Key, append(newcomers, restored))
+			f.requireReads(group[0], tracked.Key, 0, api.ErrUnavailable)
+			f.removeFilters()
+			f.expectLossAlarm("with the tombstones", 3*f.networkFile.DepartureTimeout(), true)
+		})
+	}
 }
