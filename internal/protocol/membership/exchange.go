@@ -103,6 +103,7 @@ func (e *tableExchanger) handleGossip(senderKey identity.PublicKey, request *wir
 		if err != nil || !e.mayConfirm(senderKey, request.Members) {
 			return wire.StatusRefused.NewReply()
 		}
+		e.views.refreshView() // The sender may have entered the node's groups, and an earlier save may take long.
 		if err := e.state.saveChanges(); err != nil {
 			e.logger.Warn("cannot save the member table", "error", err)
 			return wire.StatusDiskFailed.NewReply()

@@ -155,6 +155,8 @@ func limitHolders(holders []placement.Holder, members []*identity.Member, inacti
 func (v *View) buildFutureRing() *placement.Ring {
 	if v.JoiningCount == 0 {
 		return v.Ring
+	} else if v.ActiveCount+v.JoiningCount == len(v.Members) {
+		return v.PresentRing
 	}
 	holders := make([]placement.Holder, 0, len(v.Members))
 	for _, member := range v.Members {
