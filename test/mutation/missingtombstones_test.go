@@ -12,7 +12,16 @@ func init() {
 			{"protocol/membership/tombstonepull.go", "isAnswered && pull.unconfirmed == nil", "isAnswered"},
 		}},
 		{"an emptied member is a source", emptied, []edit{{"protocol/membership/tombstonepull.go", " && !reply.MayLackTombstones", ""}}},
-		{"a table from before later joins is a source", outdated, []edit{{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.shows", "false && localState.shows"}}},
+		{"a table from before later joins is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{
+			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.shows", "false && localState.shows"},
+		}},
+		{"every established table is a source", outdated, []edit{
+			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.shows", "false && localState.shows"},
+			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone()", "localState.MayLackTombstones"},
+		}},
+		{"a table that is not current is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{
+			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone()", "localState.MayLackTombstones"},
+		}},
 		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
 	})
 }

@@ -173,31 +173,23 @@ func TestUndialableMemberDialsAJoinerThatActivatedDuringItsSilence(t *testing.T)
 	newcomer := n.addNewcomer(5)
 	n.scheduler.RunFor(time.Second)
 	service := n.services[newcomer]
-	// The members that the newcomer displaces send it no heartbeat.
+	// This member is near enough to be displaced, and has no other reason to call the newcomer.
 	affected := n.listIndexes(findAffected(service.GetLocalState().View, service.position), true)
-	undialable := affected[:maxUnreachedCount+3]
-	n.listenAddresses = map[int]string{}
-	for _, index := range undialable {
-		n.listenAddresses[index] = "unpublished"
-		n.restartAfterPowerLoss(index)
+	undialable := 9
+	for slices.Contains(affected, undialable) {
+		undialable++
 	}
+	n.listenAddresses = map[int]string{undialable: "unpublished"}
+	n.restartAfterPowerLoss(undialable)
 	n.scheduler.RunFor(8 * time.Second)
-	dialCounts := map[identity.PublicKey]int{}
-	heal := n.isolate(undialable...)
+	n.processes[undialable].Pause()
 	n.changeState(newcomer, identity.StateActive)
 	n.scheduler.RunFor(time.Second)
 	n.restartAfterPowerLoss(newcomer) // It loses its connections.
-	n.scheduler.RunFor(time.Second)
-	n.links.Intercept = func(packet *simnet.Packet) {
-		if packet.To == n.keys[newcomer] && packet.Request == nil {
-			dialCounts[packet.From]++
-		}
-	}
-	heal()
+	n.services[undialable].storeMembers([]*identity.Member{service.GetLocalState().Self}, originHistory)
+	n.processes[undialable].Resume()
 	n.scheduler.RunFor(4 * time.Second)
-	for _, index := range undialable {
-		if dialCounts[n.keys[index]] == 0 {
-			t.Errorf("member %d has not dialed the newcomer", index)
-		}
+	if !n.services[undialable].client.IsConnected(service.GetLocalState().Self) {
+		t.Errorf("member %d has not dialed the newcomer", undialable)
 	}
 }

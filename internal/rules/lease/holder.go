@@ -95,6 +95,8 @@ type Holder struct {
 
 	// The node has reached a majority of its panel from reachingSince, and counts as doing so until reachingUntil.
 	reachingSince, reachingUntil sched.Instant
+	// Before its latest interruption it did so from earlierSince to earlierUntil, when it sent the last heartbeats that a majority answered.
+	earlierSince, earlierUntil sched.Instant
 	// blockedSince is the first of the consecutive rounds in which only a possible eviction prevented a lease, or zero.
 	blockedSince sched.Instant
 	// disputedSince is the first undecided poll about an eviction of disputedIncarnation since the last lease, or zero.
@@ -182,7 +184,7 @@ func (h *Holder) TryRaise(now sched.Instant) bool {
 // NotePanelReached records that a majority of the panel has answered heartbeats that were sent at sentAt or later.
 func (h *Holder) NotePanelReached(sentAt, now sched.Instant) {
 	if !h.IsReachingPanel(now) {
-		h.reachingSince = now
+		h.earlierSince, h.earlierUntil, h.reachingSince = h.reachingSince, h.reachingUntil.Add(-h.LeaseDuration), now
 	}
 	h.reachingUntil = max(h.reachingUntil, sentAt.Add(h.LeaseDuration))
 }
@@ -191,9 +193,15 @@ func (h *Holder) NotePanelReached(sentAt, now sched.Instant) {
 func (h *Holder) IsReachingPanel(now sched.Instant) bool { return now < h.reachingUntil }
 
 // MeasureSilence returns for how long before now a member that was last heard at lastHeardAt has been silent while the node reached its own panel.
+// The time before the node's latest interruption counts once it has reached the panel again for half a lease, in which a running member sends
+// it a heartbeat. The result never exceeds the time since lastHeardAt.
 func (h *Holder) MeasureSilence(lastHeardAt, now sched.Instant) time.Duration {
 	if !h.IsReachingPanel(now) {
 		return 0
 	}
-	return now.Sub(max(lastHeardAt, h.reachingSince))
+	silence := now.Sub(max(lastHeardAt, h.reachingSince))
+	if silence >= h.LeaseDuration/2 {
+		silence += max(h.earlierUntil.Sub(max(lastHeardAt, h.earlierSince)), 0)
+	}
+	return silence
 }

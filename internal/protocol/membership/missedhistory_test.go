@@ -1,0 +1,43 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+)
+
+// Every other member has lost its tombstones, and member 0 starts late, either for the first time or from an earlier table.
+func TestMemberThatMissedAJoinIsNoSourceOfTombstones(t *testing.T) {
+	const founderCount = 12
+	for _, testCase := range []struct{ hasRun, hasMissedJoin bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		n := newTestNetwork(t, placement.SpreadPositions(founderCount))
+		for index := range founderCount {
+			if index > 0 || testCase.hasRun {
+				n.startMember(index)
+			}
+		}
+		if n.scheduler.RunFor(2 * time.Second); testCase.hasRun {
+			n.processes[0].Crash()
+		}
+		if testCase.hasMissedJoin {
+			newcomer := n.addNewcomer(5)
+			n.scheduler.RunFor(time.Second)
+			n.changeState(newcomer, identity.StateActive)
+			n.scheduler.RunFor(time.Second)
+		}
+		for _, service := range n.services[1:] {
+			service.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones = true })
+		}
+		if n.startMember(0); !n.sendHeartbeat(1, 0).MayLackTombstones {
+			t.Errorf("%+v: member 0 is a source before it has compared its table", testCase)
+		}
+		n.scheduler.RunFor(6 * time.Second)
+		for index, service := range n.services {
+			if localState := service.GetLocalState(); !localState.IsTableCurrent || localState.MayLackTombstones != testCase.hasMissedJoin {
+				t.Errorf("%+v: member %d has IsTableCurrent = %t and MayLackTombstones = %t", testCase, index, localState.IsTableCurrent, localState.MayLackTombstones)
+			}
+		}
+	}
+}
