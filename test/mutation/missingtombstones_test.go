@@ -13,10 +13,10 @@ func init() {
 		}},
 		{"an emptied member is a source", emptied, []edit{{"protocol/membership/tombstonepull.go", " && !reply.MayLackTombstones", ""}}},
 		{"a table from before later joins is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{
-			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.shows", "false && localState.shows"},
+			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.isMissed", "false && localState.isMissed"},
 		}},
 		{"every established table is a source", outdated, []edit{
-			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.shows", "false && localState.shows"},
+			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.isMissed", "false && localState.isMissed"},
 			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone()", "localState.MayLackTombstones"},
 		}},
 		{"a table that is not current is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{

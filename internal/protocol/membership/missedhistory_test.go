@@ -9,9 +9,13 @@ import (
 )
 
 // Every other member has lost its tombstones, and member 0 starts late, either for the first time or from an earlier table.
+// Two dishonest members could make every node miss their joins during a restart of the whole network.
 func TestMemberThatMissedAJoinIsNoSourceOfTombstones(t *testing.T) {
 	const founderCount = 12
-	for _, testCase := range []struct{ hasRun, hasMissedJoin bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+	for _, testCase := range []struct {
+		hasRun    bool
+		joinCount int
+	}{{false, 2}, {false, 3}, {true, 2}, {true, 3}} {
 		n := newTestNetwork(t, placement.SpreadPositions(founderCount))
 		for index := range founderCount {
 			if index > 0 || testCase.hasRun {
@@ -21,8 +25,8 @@ func TestMemberThatMissedAJoinIsNoSourceOfTombstones(t *testing.T) {
 		if n.scheduler.RunFor(2 * time.Second); testCase.hasRun {
 			n.processes[0].Crash()
 		}
-		if testCase.hasMissedJoin {
-			newcomer := n.addNewcomer(5)
+		for index := range testCase.joinCount {
+			newcomer := n.addNewcomer(5 + index)
 			n.scheduler.RunFor(time.Second)
 			n.changeState(newcomer, identity.StateActive)
 			n.scheduler.RunFor(time.Second)
@@ -35,7 +39,7 @@ func TestMemberThatMissedAJoinIsNoSourceOfTombstones(t *testing.T) {
 		}
 		n.scheduler.RunFor(6 * time.Second)
 		for index, service := range n.services {
-			if localState := service.GetLocalState(); !localState.IsTableCurrent || localState.MayLackTombstones != testCase.hasMissedJoin {
+			if localState := service.GetLocalState(); !localState.IsTableCurrent || localState.MayLackTombstones != (testCase.joinCount > 2) {
 				t.Errorf("%+v: member %d has IsTableCurrent = %t and MayLackTombstones = %t", testCase, index, localState.IsTableCurrent, localState.MayLackTombstones)
 			}
 		}

@@ -76,7 +76,7 @@ func (r *tableSyncRun) copyAll(pending []panelDigests) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.publisher.GetLocalState().LeasedAt == r.leasedAt {
-		r.publisher.updateLocalState(func(localState *LocalState) { localState.IsTableCurrent = true })
+		r.publisher.updateLocalState(func(localState *LocalState) { localState.IsTableCurrent, localState.missedJoinCount = true, 0 })
 	}
 }
 
