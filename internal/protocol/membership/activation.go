@@ -39,8 +39,8 @@ type activator struct {
 
 	// attempt belongs to the task that calls MayActivate, which takes no lock for it.
 	attempt activationAttempt
-	// unreached has the members that the latest call of MayActivate has lacked, if it has failed.
-	unreached atomic.Pointer[[]*identity.Member]
+	// failedRound is the latest round of MayActivate, if that has failed. It is immutable.
+	failedRound atomic.Pointer[pingRound]
 }
 
 // activationAttempt is what the calls of MayActivate for one incarnation have learned.
@@ -80,18 +80,15 @@ func (a *activator) MayActivate() bool {
 	}
 	if a.runActivationRound(round) {
 		a.attempt = activationAttempt{}
-		a.unreached.Store(nil)
+		a.failedRound.Store(nil)
 		return true
 	}
-	var unreached []*identity.Member
 	for member, hasReplied := range round.hasReplied {
 		if hasReplied {
 			attempt.answeredAt[member.Position()] = startedAt
-		} else {
-			unreached = append(unreached, member)
 		}
 	}
-	a.unreached.Store(&unreached)
+	a.failedRound.Store(round)
 	attempt.retryAt = a.runtime.Now().Add(attempt.backoff.NextDelay())
 	return false
 }

@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -60,10 +61,11 @@ type statusReporter struct {
 
 // ListUnreachedMembers returns, in ascending order, the members that have not answered the pings with which a joining node has last tried to activate.
 func (r *statusReporter) ListUnreachedMembers() []placement.Position {
-	if r.publisher.GetLocalState().Self.GetState() != identity.StateJoining {
+	failed := r.activator.failedRound.Load()
+	if self := r.publisher.GetLocalState().Self; failed == nil || self.GetState() != identity.StateJoining || self.Incarnation != failed.view.Self.Incarnation {
 		return nil
 	}
-	return listPositions(r.activator.unreached.Load())
+	return listPositions(new(failed.listSilent(slices.Collect(maps.Keys(failed.hasReplied)))))
 }
 
 // ListUnawareMembers returns, in ascending order, the members that have yet to confirm a take-over or the activation of the node.

@@ -98,6 +98,8 @@ func (n *Node) findNotVotingReason(localState *membership.LocalState) string {
 		return api.ReasonNoLease + ": " + n.membership.ExplainMissingLease()
 	case state == identity.StateJoining && n.checkCapacity() != nil:
 		return "the node enters no group: its capacity is too small for its certificate"
+	case len(n.membership.ListUnreachedMembers()) > 0:
+		return "the node is joining: it has copied its range, and its activation waits for silent members"
 	case state == identity.StateJoining:
 		return "the node is joining: it is copying its range"
 	case localState.Ledger.IsCatchingUp():
