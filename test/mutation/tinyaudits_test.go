@@ -24,6 +24,9 @@ func init() {
 		{"a busy prover fails a tiny audit", detectByTest("protocol/prune", "TestBusyProverIsChallengedAgain"), []edit{
 			{"protocol/prune/round.go", "delay = 2 * r.margin", "isTransient = false"},
 		}},
+		{"an awaited prover keeps its outdated table", detectByTest("protocol/prune", "TestAwaitedProverFetchesAMissedChange"), []edit{
+			{"protocol/prune/await.go", "s.Membership.SyncTable(sender)", ""},
+		}},
 		{"false readiness escapes the retry budget", detectByTest("testing/sim", "TestBlockedCellsShareOneRetryRate"), []edit{
 			{"protocol/prune/cell.go", "c.wait.isTrusted = false", ""},
 		}},

@@ -30,6 +30,19 @@ type prunerList struct {
 	pruners []*awaitingPruner
 	// isNotified reports that a task passes each new local state on.
 	isNotified bool
+	// No request starts an exchange of tables before nextExchangeAt.
+	nextExchangeAt sched.Instant
+}
+
+// tryStartExchange returns true at most once per interval. One exchange usually ends the waits of all pruners.
+func (l *prunerList) tryStartExchange(now sched.Instant, interval time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now < l.nextExchangeAt {
+		return false
+	}
+	l.nextExchangeAt = now.Add(interval)
+	return true
 }
 
 // add supersedes the previous request of the same pruner. It reports whether added is the first request ever.
@@ -80,26 +93,36 @@ func (s *Service) HandleAwaitProver(sender *identity.Member, request *wire.Await
 		s.Runtime.Go(func() { s.pruners.forwardNotifications(source) })
 	}
 	defer s.pruners.remove(pruner)
-	deadline := s.Runtime.Now().Add(s.getAwaitTimeout())
+	deadline, exchangeAt := s.Runtime.Now().Add(s.getAwaitTimeout()), s.Runtime.Now().Add(s.getMaxViewDelay())
 	for {
-		ready := s.findReadyCells(request.Cells)
-		if ready.Count() > 0 || s.Runtime.Now() >= deadline || !s.pruners.contains(pruner) {
+		ready, hasOtherView := s.findReadyCells(request.Cells)
+		now, checkAt := s.Runtime.Now(), deadline
+		if ready.Count() > 0 || now >= deadline || !s.pruners.contains(pruner) {
 			return wire.Encode(wire.StatusOK, &wire.AwaitProverReply{Ready: ready})
 		}
+		// The reply does not tell the pruner why a cell is not ready, and gossip has passed a member that was paused or stopped.
+		if hasOtherView && now < exchangeAt {
+			checkAt = min(exchangeAt, deadline)
+		} else if hasOtherView && s.pruners.tryStartExchange(now, s.getMaxViewDelay()) {
+			s.Membership.SyncTable(sender)
+			exchangeAt = deadline
+		}
 		sched.Sleep(s.Runtime, minEvaluationInterval)
-		pruner.signal.Wait(deadline.Sub(s.Runtime.Now()))
+		pruner.signal.Wait(checkAt.Sub(s.Runtime.Now()))
 	}
 }
 
-// findReadyCells returns the cells that this node can serve. It calls NoteRefusedChallenge for those in which it cannot vote.
-func (s *Service) findReadyCells(cells []wire.AwaitedCell) proof.Bitmap {
+// findReadyCells returns the cells that this node can serve, and whether its view has another group for any.
+// It calls NoteRefusedChallenge for those in which it cannot vote.
+func (s *Service) findReadyCells(cells []wire.AwaitedCell) (_ proof.Bitmap, hasOtherView bool) {
 	ready, freeBytes := proof.NewBitmap(len(cells)), s.Account.GetAvailableBytes(quota.PriorityRepair)
 	for index, cell := range cells {
 		if _, status := s.checkLocalState(cell.Range, cell.Group); status != wire.StatusOK {
 			s.NoteRefusedChallenge(cell.Range)
+			hasOtherView = hasOtherView || status == wire.StatusViewMismatch
 		} else if max(freeBytes, 0) >= int64(cell.MinFreeBytes) {
 			ready.Set(index)
 		}
 	}
-	return ready
+	return ready, hasOtherView
 }

@@ -116,27 +116,58 @@ func TestTinyCellIsPrunedOnceASixthProverIsReady(t *testing.T) {
 	}
 }
 
+func (n *testNetwork) computeGroupWithout(key record.Key, leaver *testNode) placement.GroupID {
+	var group placement.Group
+	for _, holder := range n.listHolders(key) {
+		if holder != leaver {
+			group = append(group, holder.position)
+		}
+	}
+	slices.SortFunc(group, placement.Position.Compare)
+	return group.ComputeID()
+}
+
+func (n *testNode) startLeave() {
+	n.process.Go(func() {
+		requireValue(0, n.Membership.ApplyEvent(n.Membership.GetLocalState().Self, lifecycle.EventLeave))
+	})
+}
+
+func TestAwaitedProverFetchesAMissedChange(t *testing.T) {
+	n, pruner := startTinyNetwork(t, 1, 1)
+	prover, leaver, key := n.nodes[0], n.nodes[1], pruner.Store.AppendEntries(nil, record.FullRange, 1)[0].Key
+	request := &wire.AwaitProver{Cells: []wire.AwaitedCell{{Group: n.computeGroupWithout(key, leaver), Range: record.Span(key)}}}
+	prover.intercept = func(transport.Message) (transport.Message, bool) { return wire.StatusBusy.NewReply(), true }
+	leaver.startLeave()
+	n.scheduler.RunFor(time.Second)
+	if _, isSameGroup := prover.Membership.GetLocalState().MatchGroup(record.Span(key), request.Cells[0].Group); isSameGroup {
+		t.Fatal("the prover has learned of the leave, expected it to miss the gossip")
+	}
+	readyCount, previousCount := 0, prover.Client.GetCallCounts()["compare_members"]
+	for _, sender := range n.nodes[2:] {
+		prover.process.Go(func() {
+			reply := prover.HandleAwaitProver(sender.Membership.GetLocalState().Self, request)
+			readyCount += requireValue(wire.Decode[wire.AwaitProverReply](reply)).Ready.Count()
+		})
+	}
+	n.scheduler.RunFor(prover.getMaxViewDelay() + 4*roundTrip)
+	if exchangeCount := prover.Client.GetCallCounts()["compare_members"] - previousCount; readyCount != len(n.nodes[2:]) || exchangeCount != 1 {
+		t.Errorf("%d waits have ended after %d exchanges, expected %d and 1", readyCount, exchangeCount, len(n.nodes[2:]))
+	}
+}
+
 func TestChallengeWaitsForTheProversView(t *testing.T) {
 	for _, hasLeave := range []bool{true, false} {
 		n, pruner := startTinyNetwork(t, 1, 1)
 		prover, leaver, self := n.nodes[0], n.nodes[1], pruner.Membership.GetLocalState().Self
 		keys, _ := record.TakeBatch(pruner.Store.AppendEntries(nil, record.FullRange, 1), maxChallengeBytes)
-		var nextGroup placement.Group
-		for _, holder := range n.listHolders(keys[0]) {
-			if holder != leaver {
-				nextGroup = append(nextGroup, holder.position)
-			}
-		}
-		slices.SortFunc(nextGroup, placement.Position.Compare)
-		challenges, status := []wire.Challenge{{Group: nextGroup.ComputeID(), Keys: keys, IsUnsurveyed: true}}, wire.StatusNoReply
+		challenges, status := []wire.Challenge{{Group: n.computeGroupWithout(keys[0], leaver), Keys: keys, IsUnsurveyed: true}}, wire.StatusNoReply
 		prover.process.Go(func() { status = wire.Status(prover.HandleChallenges(self, challenges)[0].Kind) })
 		n.scheduler.RunFor(roundTrip)
 		expectedStatus := wire.StatusViewMismatch
 		if hasLeave {
 			expectedStatus = wire.StatusOK
-			leaver.process.Go(func() {
-				requireValue(0, leaver.Membership.ApplyEvent(leaver.Membership.GetLocalState().Self, lifecycle.EventLeave))
-			})
+			leaver.startLeave()
 		}
 		if n.scheduler.RunFor(2 * prover.getMaxViewDelay()); status != expectedStatus {
 			t.Errorf("with hasLeave = %t, status = %v, expected %v", hasLeave, status, expectedStatus)
