@@ -18,3 +18,10 @@
 - **Fix.** Until each evicted member's record is a departure timeout old, the alarm says that the member may only be slow, and names no command. The alarm itself is as early as before.
 - **Cost.** The log has only the first text, so the command is in the status alone.
 - **Test.** `TestAlarmAdvisesNoLossOfARecentlyEvictedMember`.
+
+## `few_copies` outlasted an outage
+
+- **Symptom.** After the restart of 330 of 1,100 nodes, 650 nodes kept the warning for 150 s after nearly all copies were back.
+- **Cause.** They had probed the restarted neighbours during their catch-ups. The outage had emptied the bucket of follow-ups, so those reports were replaced at 5 probes a round.
+- **Fix.** A neighbour whose report lacks a degraded cell is probed again after 4 rounds, outside the bucket. The interval doubles with each equal report, so members that stay full cost almost nothing.
+- **Test.** `TestFewCopiesClearSoonAfterAnOutage`: 16 rounds of 5 s in place of 59.

@@ -27,6 +27,9 @@ const (
 	failureRefundCount = 6
 	// maxDownInterval bounds the rounds between two probes of a neighbor that is down and sends nothing.
 	maxDownInterval = 12
+	// A neighbor whose report lacks a degraded cell is probed after lackingInterval rounds. That doubles with each equal report, up to maxDoublingCount times.
+	lackingInterval  = 4
+	maxDoublingCount = 6
 )
 
 type neighbor struct {
@@ -41,6 +44,8 @@ type neighbor struct {
 	isDiskFailed bool
 	isFull       bool
 	version      string
+	// unchangedCount is the number of consecutive reports that have repeated held.
+	unchangedCount int
 }
 
 // getWriteRefusal returns the status with which the neighbor is expected to fail a write, or wire.StatusOK.
@@ -191,6 +196,11 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(plac
 		isOverdue := t.round-member.probedRound >= min(member.failureCount, maxDownInterval)
 		return isOverdue || getContact(member.position) == ContactRecent
 	})
+	// After an outage most reports are from a catch-up, and the bucket is empty.
+	isSuspect, isLacking := t.findSuspects(held)
+	selectMembers(limit-len(probed), func(member *neighbor) bool {
+		return isLacking[member] && t.round-member.probedRound >= lackingInterval<<min(member.unchangedCount, maxDoublingCount)
+	})
 
 	limit = min(limit, len(probed)+followUpBurstCount-t.spentCount)
 	sampleCount := 0 // Each new failure makes others likelier, so it enlarges the sample.
@@ -199,7 +209,6 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(plac
 			sampleCount += RoutineProbeCount
 		}
 	}
-	isSuspect := t.findSuspects(held)
 	searched := selectMembers(min(sampleCount, (limit-len(probed))/2), isAny)
 	stalled := selectMembers(limit-len(probed), func(member *neighbor) bool {
 		return member.failureCount == 0 && getContact(member.position) == ContactStalled
@@ -214,19 +223,22 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(plac
 	return probed
 }
 
-// findSuspects returns the members of the cells that look degraded.
-func (t *Tracker) findSuspects(held Spans) map[*neighbor]bool {
-	isSuspect := map[*neighbor]bool{}
+// findSuspects returns the members of the cells that look degraded, and those of them that answer and have reported to lack a part of such a cell.
+func (t *Tracker) findSuspects(held Spans) (isSuspect, isLacking map[*neighbor]bool) {
+	isSuspect, isLacking = map[*neighbor]bool{}, map[*neighbor]bool{}
 	for _, cell := range t.cells {
 		// One missing copy is normal, because its repair may be deferred.
-		shares := cell.countLiveCopies(held)
-		if shares.SumBelow(quorum.Write+1) > 0 || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.isNewlyDown() || member.isDiskFailed }) {
+		hasFewCopies := cell.countLiveCopies(held).SumBelow(quorum.Write+1) > 0
+		if hasFewCopies || slices.ContainsFunc(cell.others, func(member *neighbor) bool { return member.isNewlyDown() || member.isDiskFailed }) {
 			for _, member := range cell.others {
 				isSuspect[member] = true
+				if hasFewCopies && member.hasReport && member.failureCount == 0 && countCopies(cell.span, []Spans{member.held})[0] > 0 {
+					isLacking[member] = true
+				}
 			}
 		}
 	}
-	return isSuspect
+	return isSuspect, isLacking
 }
 
 // RecordProbe stores the result of a probe. report is nil if the neighbor did not answer, or refused.
@@ -238,7 +250,11 @@ func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, rep
 		t.spentCount = max(t.spentCount-failureRefundCount, 0)
 	}
 	if report != nil {
-		member.hasReport, member.held, member.version = true, UnpackSpans(report.Held), report.Version
+		held := UnpackSpans(report.Held)
+		if member.unchangedCount++; !member.hasReport || !slices.Equal(held, member.held) {
+			member.unchangedCount = 0
+		}
+		member.hasReport, member.held, member.version = true, held, report.Version
 		member.setProblems(report.Problems)
 	}
 }
