@@ -26,8 +26,9 @@ const (
 	avoidanceDuration = 5 * time.Second
 	// Below minBulkRoundTrip, one connection fills a link and drains before it delays a read.
 	minBulkRoundTrip = 10 * time.Millisecond
-	// A bulk connection is worth its handshake for minConnectionPartCount parts, and carries about connectionWindowPartCount in a round trip.
-	minConnectionPartCount    = 8
+	// A bulk connection is worth its handshake for minConnectionPartCount parts, which the main one would carry in its slow start.
+	// It carries about connectionWindowPartCount in a round trip. See journal/decisions/process-costs.md.
+	minConnectionPartCount    = 32
 	connectionWindowPartCount = 2
 	connectionIdleTimeout     = 5 * time.Second
 )
