@@ -43,6 +43,19 @@ No benchmark on one machine had more neighbours than the limit.
 
 With the 15 s, a node with 40,000 members used 1.9% of a core instead of 2.5%, but 152 MiB instead of 137 (`bench members --duration 100s`, two runs each). So a heap above 64 MiB keeps the 5 s.
 
+## Bulk connections
+
+On 1,000 nodes a newcomer made 2,250 handshakes, and those of bulk connections took 7% of its profile. It fetched 500 batches of 570 kB, each from another source, and dialed one connection per 8 parts.
+`bench home --newcomers 3` on emulated home links, three runs, in which the newcomers took turns with each threshold. Rates are from 5 to 95% of the bytes.
+
+| Parts per bulk connection | 56 founders of 70 MB: connections; MB/s | 14 founders of 200 MB |
+| --- | --- | --- |
+| 8 | 140 to 168; 11.0 to 11.3 | 71 to 77; 11.5 to 11.6 |
+| **32** | 44 to 57; 10.8 to 11.1 | 67 to 68; 11.6 to 11.8 |
+| 128 | 1 to 4; 10.9 to 11.4 | 30 to 38; 11.2 to 11.3 |
+
+The runs with 56 founders were void by a read p99 of 1.1 s, as was one with a single newcomer and 8 parts (1.03 s, and 1.11 s before its join). Uplinks of 20 Mbit/s were not run.
+
 ## Tried and not kept
 
 | Option | Result |
