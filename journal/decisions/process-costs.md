@@ -36,10 +36,13 @@ ended it with two forced collections. On a busy core a mark phase lasted up to 2
 | The transport refreshes its neighbours before it evicts a connection | A returner's handshakes: 919 before, 330 after; its CPU time: 3.0 and 2.6 s. Means of 10 each, among 300 nodes with 16 rings and `max_connections` = 112. | None seen |
 | An unsynchronized node builds one report for probes per second | Not measured alone: the row above includes it. Those reports were 4.6% of a returner's profile on 1,000 nodes. | A report can be 1 s old |
 | `RangeSet.Search` has no closure and copies no key | 40 to 21 ns among 32 ranges. 1 to 2% of an event, which is within the error. | |
-| Up to 1,536 dials at a time, not libp2p's 160 | Behind 400 dials to silent peers, a read to a live one failed after 15 s, and now succeeds at once (`TestReadDoesNotWaitForDialsToSilentNeighbors`) | Up to that many sockets |
+| [Up to 1,536 dials at a time](../bugs/reads-wait-for-hung-dials.md), not libp2p's 160 | Behind 400 dials to silent peers, a read to a live one failed after 15 s, and now succeeds at once (`TestReadDoesNotWaitForDialsToSilentNeighbors`) | Up to that many sockets |
 
 The transport had learned its neighbours only at a sweep, and the first sweep follows the start by 15 s. Among 1,000 nodes there are about 330 neighbours and the limit is 256, so a starting node closed and dialed them in turn.
 No benchmark on one machine had more neighbours than the limit.
+
+In `bench churn --nodes 150 --read-rate 300 --upload-rate 75 --churn 0.1 --records 6000 --idle 30s --duration 60s`, half of the nodes had the first five changes. In 45 s they used 37.2 CPU-s against 39.3,
+and the collector 3.9% against 9.0%. Their PSS was 18.2 MiB against 16.8 when idle, and 29 against 21 under load. That one run was void by its p99 with missing keys, 189 ms; stored keys had 36.
 
 With the 15 s, a node with 40,000 members used 1.9% of a core instead of 2.5%, but 152 MiB instead of 137 (`bench members --duration 100s`, two runs each). So a heap above 64 MiB keeps the 5 s.
 
@@ -66,6 +69,7 @@ The runs with 56 founders were void by a read p99 of 1.1 s, as was one with a si
 | 128 idle workers instead of 16; stacks of 8 KiB | Stack growth stayed at 1.1 to 1.9%; it stayed at 2.6% |
 | The caller writes a small request itself | 462 against 452 ms, and as many context switches |
 | Pooled timers, and raw socket calls without closures | 460 against 452 ms |
+| Pooled buffers for bulk parts of 32 KiB | A newcomer allocated 200 MiB instead of 310 in its first 11 s, and used 2.4 to 2.5 CPU-s instead of 2.2 to 2.6 |
 | An idle node keeps every connection that it has used within 30 s | A returner's handshakes: 368 against 330 |
 | 2 Go processors instead of 4 | 3% and 0%, and a tenth fewer context switches |
 | `GOMAXPROCS=1` | 17% and 8%, and half of the context switches. A read would wait behind each proof. |
@@ -80,3 +84,9 @@ A start is not the cost: a process with 1,000 members answers after about 40 ms 
 ## What is left
 
 The scheduler takes 9 to 16%, because each goroutine that becomes ready wakes another thread. The creation of checkpoints takes 6 to 8% among 100 to 200 nodes: each pass walks the nearby members of every cell.
+
+On 1,000 nodes at 4ac26367, which lacks the threshold of bulk connections, a returner made 825 handshakes instead of 1,240, and a newcomer 1,170 instead of 2,250. Changes to gossip share in that.
+
+- **A gateway there makes 6 handshakes a second without any event.** It keeps 256 connections besides its 330 neighbours, and dials parallel ones for records of 1 MiB. A higher limit would help only networks of about this size.
+- **The 2.2 to 3.3 health probes per node and second** were measured soon after the pauses had begun, probably while the follow-ups spent their burst of 256. During the return a node sent 1.2 to 1.5.
+- **A newcomer's 8,800 parts of 32 KiB and 1,760 reads of clocks** serve its queueing delay of 10 ms, and were left alone. The downloader's task takes 9% of its CPU time.
