@@ -14,5 +14,8 @@ func init() {
 		{"background handlers keep the processor", detectByTest("peer/rpc", "TestOnlyBackgroundMethodsYieldAScarceProcessor"), []edit{
 			{"peer/rpc/client.go", "c.yieldBeforeHandler(wire.Method(request.Kind))", ""},
 		}},
+		{"scarce processors are no overload", detectByTest("peer/rpc", "TestScarceProcessorIsAnOverloadAndDelaysOnlyBackgroundPings"), []edit{
+			{"peer/rpc/overload.go", " || c.isProcessorScarce()", ""},
+		}},
 	})
 }

@@ -40,8 +40,8 @@ func (m *slowReplyMeter) areMostSlow(now sched.Instant) bool {
 	return m.slowPermille > 500 && now.Sub(m.sampledAt) < slowReplyLifetime
 }
 
-// IsOverloaded reports a congestion, or that most peers are slow to answer small writes and queries. Work that can wait then does.
-func (c *Client) IsOverloaded() bool { return c.getRetrySpacing() > 0 }
+// IsOverloaded reports a congestion, scarce processors, or that most peers are slow to answer small writes and queries. Work that can wait then does.
+func (c *Client) IsOverloaded() bool { return c.getRetrySpacing() > 0 || c.isProcessorScarce() }
 
 // getRetrySpacing returns the least time between two retries that draw on the budget.
 func (c *Client) getRetrySpacing() time.Duration {

@@ -66,6 +66,9 @@ func (c *Client) computeProbeDelay(health *peerHealth, class transport.Class, no
 	if class > transport.ClassWrite && c.slowReplies.areMostSlow(now) {
 		delay += overloadRetryDelay
 	}
+	if class > transport.ClassWrite {
+		delay += c.GetPollDelay()
+	}
 	return delay + health.roundTrip
 }
 

@@ -8,8 +8,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 )
 
-// handshakeRequestCount is the processor time of a handshake, in small requests.
-const handshakeRequestCount = 4
+const (
+	// handshakeRequestCount is the processor time of a handshake, in small requests.
+	handshakeRequestCount = 4
+	// While processors are scarce, background replies are late because that work yields. Asking why would take the time that it needs.
+	scarcePollDelay = time.Second
+)
 
 // yieldPolicy says where the requests of a method wait while processors are scarce. With the zero value they never do,
 // which is right for clients' requests, leases, evictions, and the parts of a transfer, whose timing measures the link.
@@ -52,4 +56,18 @@ func (c *Client) yieldBeforeHandler(method wire.Method) {
 	if governor := c.governor.Load(); governor != nil && getYieldPolicy(method).shouldHandlerYield {
 		governor.YieldBeforeHandler()
 	}
+}
+
+func (c *Client) isProcessorScarce() bool {
+	governor := c.governor.Load()
+	return governor != nil && governor.IsProcessorScarce()
+}
+
+// GetPollDelay returns how much longer than usual background work waits for a reply before it pings the peer or asks for its progress.
+// It is zero unless this node's processors are scarce.
+func (c *Client) GetPollDelay() time.Duration {
+	if c.isProcessorScarce() {
+		return scarcePollDelay
+	}
+	return 0
 }

@@ -62,3 +62,25 @@ func TestOnlyBackgroundMethodsYieldAScarceProcessor(t *testing.T) {
 		}
 	}
 }
+
+func TestScarceProcessorIsAnOverloadAndDelaysOnlyBackgroundPings(t *testing.T) {
+	scheduler := simsched.New(1)
+	defer scheduler.Close()
+	process := scheduler.NewProcess("node")
+	client, governor := NewClient(process, nil, identity.PublicKey{1}), qos.NewGovernor(starvedRuntime{process}, qos.Options{}, func() float64 { return 0 })
+	client.SetGovernor(governor)
+	process.Go(func() {
+		for endsAt := process.Now().Add(time.Minute); process.Now() < endsAt; sched.Sleep(process, time.Millisecond) {
+			governor.YieldBeforeHandler()
+		}
+	})
+	for _, isScarce := range []bool{true, false} {
+		scheduler.RunFor(50 * time.Second)
+		for class := range transport.ClassCount {
+			delay := client.computeProbeDelay(&peerHealth{}, class, process.Now(), 0)
+			if isDelayed := isScarce && class > transport.ClassWrite; (delay > scarcePollDelay) != isDelayed || client.IsOverloaded() != isScarce {
+				t.Errorf("scarce %t: class %d is pinged after %v, and IsOverloaded is %t", isScarce, class, delay, client.IsOverloaded())
+			}
+		}
+	}
+}

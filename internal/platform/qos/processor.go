@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -30,6 +31,8 @@ const (
 	// A decrease starts from the steps that were taken, or from minDecreaseWindow.
 	minDecreaseWindow = 4
 	windowIncrement   = 0.5
+	// Processors count as scarce after repeated long delays, until the window exceeds maxScarceWindow.
+	maxScarceWindow = 8
 	// serviceFactor lets work that has started take more steps than new work, because its delay causes pings, queries and retries.
 	serviceFactor = 6
 	// maxDebtStepCount bounds what one job, such as one on a hung disk, takes from later ones.
@@ -82,6 +85,8 @@ type processorBudget struct {
 	runtime sched.Runtime
 	// meter is nil if computations take no time. Nothing is limited then.
 	meter sched.DelayMeter
+	// scarceUntil is the sched.Instant before which Governor.IsProcessorScarce is true.
+	scarceUntil atomic.Int64
 
 	mutex sync.Mutex // protects the fields below
 	lanes [laneCount]stepLane
@@ -175,6 +180,7 @@ func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) 
 	for index, lane := range p.lanes {
 		usedWindow = max(usedWindow, lane.spentCount/laneFactors[index])
 	}
+	isRepeated := delay > maxSchedulingDelay && p.isLimited()
 	switch {
 	case delay > maxSchedulingDelay:
 		p.window, p.delayedAt = max(minWindow, min(p.window, max(usedWindow, minDecreaseWindow))/2), now
@@ -182,6 +188,11 @@ func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) 
 		p.window = math.Inf(1)
 	case usedWindow >= p.window/2:
 		p.window = increaseFactor*p.window + windowIncrement
+	}
+	if p.window > maxScarceWindow {
+		p.scarceUntil.Store(0)
+	} else if isRepeated {
+		p.scarceUntil.Store(int64(now.Add(limitLifetime)))
 	}
 }
 

@@ -141,3 +141,24 @@ func TestIdleNodeTakesNoSamplesAndForgetsItsLimit(t *testing.T) {
 		t.Error("steps wait 11 s after the last delay, expected no limit")
 	}
 }
+
+func TestOnlyRepeatedDelaysMakeTheProcessorScarce(t *testing.T) {
+	lateCount, scarceCount := 0, 0
+	var g *testGovernor
+	g = newMeteredGovernor(t, func(sched.Instant) time.Duration {
+		if g.IsProcessorScarce() {
+			scarceCount++
+		}
+		if lateCount--; lateCount >= 0 {
+			return longDelay
+		}
+		return 0
+	})
+	g.repeatStep(1, g.YieldBeforeHandler)
+	for _, count := range []int{1, 10} {
+		lateCount, scarceCount = count, 0
+		if g.scheduler.RunFor(2 * limitLifetime); (scarceCount > 0) != (count > 1) || g.IsProcessorScarce() {
+			t.Errorf("%d long delays made the processor scarce in %d samples, and %t afterwards", count, scarceCount, g.IsProcessorScarce())
+		}
+	}
+}

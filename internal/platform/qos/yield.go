@@ -1,6 +1,10 @@
 package qos
 
-import "time"
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
 
 // The longest waits for the processor's budget, after which work runs regardless.
 const (
@@ -19,3 +23,8 @@ func (g *Governor) YieldBeforeStart(requestCount int, timeout time.Duration) {
 
 // YieldBeforeHandler precedes the handler of a peer's background request. It blocks for up to MaxUrgentWait while processors are scarce.
 func (g *Governor) YieldBeforeHandler() { g.processor.admitSteps(laneService, 1, MaxUrgentWait) }
+
+// IsProcessorScarce reports that tasks still wait for a processor although background work is near its least rate. It never blocks.
+func (g *Governor) IsProcessorScarce() bool {
+	return g.runtime.Now() < sched.Instant(g.processor.scarceUntil.Load())
+}

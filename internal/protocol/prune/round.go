@@ -219,7 +219,7 @@ func (r *round) sendChallenge(target *prover, maxDelay time.Duration) {
 	case maxDelay > 0:
 		target.queryAt = now.Add(confirmationDelay)
 	default:
-		target.queryAt = now.Add(r.margin + r.service.Client.GetRetryDelay())
+		target.queryAt = now.Add(r.margin + r.service.Client.GetRetryDelay() + r.service.Client.GetPollDelay())
 	}
 	request := wire.Challenge{
 		Group: r.query.Group, Nonce: r.challenge.Nonce, Keys: r.challenge.Keys, VerifyHashes: target.hasInvalidProof,
