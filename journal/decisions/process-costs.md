@@ -57,7 +57,8 @@ On 1,000 nodes a newcomer made 2,250 handshakes, and those of bulk connections t
 | **32** | 44 to 57; 10.8 to 11.1 | 67 to 68; 11.6 to 11.8 |
 | 128 | 1 to 4; 10.9 to 11.4 | 30 to 38; 11.2 to 11.3 |
 
-The runs with 56 founders were void by a read p99 of 1.1 s, as was one with a single newcomer and 8 parts (1.03 s, and 1.11 s before its join). Uplinks of 20 Mbit/s were not run.
+The runs with 56 founders were void by a read p99 of 1.1 s, as was one with a single newcomer and 8 parts (1.03 s, and 1.11 s before its join).
+With 20 founders, uplinks of 20 Mbit/s and 0.3% loss, 8 parts gave 11.2 to 11.5 MB/s and 32 gave 10.7 to 11.5; to the last byte, 9.3 to 10.1 and 8.1 to 10.3. Those three runs were void by read latency, as earlier ones with such uplinks.
 
 ## Tried and not kept
 
