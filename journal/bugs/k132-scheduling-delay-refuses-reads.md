@@ -6,7 +6,7 @@
   2. Above a congestion of a sixteenth of a lease, a node shed all but one call a second, the first request of each read included.
   3. A transfer sent at most 8 paced requests for each wake-up of its task. A record of 2 MB needed 20 wake-ups, and could miss its deadline.
 - **Fix.**
-  1. While reads wait, the link's timer measures how late it wakes up. That share of each latency is service time, and is taken off the congestion. The congestion is also at most the least latency of the last 3 to 6 s, because a queue on the link delays every reply. A first request is charged the smoothed size of the replies, at least 20 KiB, and 64 KiB after an idle period.
+  1. While reads wait, the link's timer measures how late it wakes up, including the run queue and a wake-up that is still overdue. That share of each latency is service time, and is taken off the congestion. The congestion is also at most the least latency of the last 3 to 6 s, because a queue on the link delays every reply. A first request is charged the smoothed size of the replies, at least 20 KiB, and 64 KiB after an idle period.
   2. The first 3 requests of a client's read are not shed while half of the node's lease remains.
   3. The requests that were due while the task waited leave at once, within the peers' windows.
 

@@ -17,5 +17,14 @@
 
   The rows of 4 KiB precede the condition on the first hop. Without it, busy processors caused hedges, and a burst of 400 MiB fell from 17.1 to 14.7 uploads of 4 MiB a second. With it, that is 18.5 and 18.2.
 - **One refusal counted three times.** A model that did not write the fix found that 0.1 to 1% of the uploads still got 429, with 2 of 14 members at 1 Mbit/s and 5 MB/s of uploads. A slow member refused a hedge at once, which abandoned the running forwarder, and it got the hedges of the next two attempts too. Now a refusal does not end the wait while another forwarder is pending, and a member that has refused is not asked again. The cost is that such a write waits for the pending forwarder, or for its timeout, once 3 members have been asked.
-- **Open.** In that workload, about 1.5% of the uploads take 3 to 10 s, also without forwarding, against at most 0.2 s without slow members. The cause is not traced. In the simulator, direct uploads of 1 MB beside 2 such members take up to 2 s instead of 0.2 s (`TestKnownBugTwoSlowUplinksDelayLargeUploads`), probably because they relay parts.
-- **Tests.** `TestRefusedHedgeDoesNotAbandonARunningForwarder`, `TestSlowForwardersAreBypassed`, `TestTwoRefusingForwardersFailNoWrite`, `TestSlowGroupGetsFewHedges`.
+- **Slow relays.** In that workload, about 1.5% of the uploads still took 3 to 10 s, also without forwarding. A scatter has few hedges, and a relay became late only when one of its own parts was overtaken. If all hedges went to the first slow relay, the second kept its parts until a timeout of 1 to 9 s.
+  An overtaking hedge now counts against every relay that has not replied at all, which alone cut the simulator's slowest upload from 1.03 to 0.22 s. Such a relay is also marked late, and up to 2 late members relay nothing for 30 s, which cut the following uploads from 0.22 to 0.01 s.
+  `slow_members_refuse_forwarded_uploads.py`, one run each:
+
+  | Uploads over 3 s; the slowest | Before | After |
+  | --- | --- | --- |
+  | Direct | 30 of 1,951; 9.5 s | 0 of 2,637; 0.2 s |
+  | Forwarded | 13 of 2,135; 8.5 s | 0 of 2,591; 1.0 s |
+
+  The cost is that a member which is marked by a passing stall leaves its share of the relaying to the others for 30 s. At a round trip of 80 ms, the simulator's slow relays are seldom marked, and its uploads take 0.6 s either way.
+- **Tests.** `TestTwoSlowUplinksDoNotDelayLargeUploads`, `TestOneHedgeShowsThatAllSilentPeersAreLate`, `TestRefusedHedgeDoesNotAbandonARunningForwarder`, `TestSlowForwardersAreBypassed`, `TestTwoRefusingForwardersFailNoWrite`, `TestSlowGroupGetsFewHedges`.

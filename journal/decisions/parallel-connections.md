@@ -45,7 +45,7 @@ The same build gave 729, 423 and 1,334 ms on 30 emulated machines, whose host wa
 
 - A connection holds about 45 kB, so a busy node among 80 needs about 20 MB more. An idle node closes those it has dialed, and nodes on one machine or LAN open none.
 - **The gain needs reuse.** Among 40,000 nodes an entry node has no connection to a group at all, and pays handshakes that no benchmark on home links includes.
-  Above 200 members only records of 1 MiB or more dial, and the gain there is not measured.
+  Above 200 members they [gained nothing](read-tail.md), and are not used.
 - The store reads 256 KiB for any part, which became 20 times the bytes sent. Holders now keep a block for a second.
 - With 20 Mbit/s uplinks a client's 2.1 MB alone take 875 ms, so no design meets 1 s there. One run alternated the designs every 6 s, on an overloaded host, before pacing.
   Read p99 was 2,431 ms without and 2,516 with parallel connections, and upload p99 4,775 and 5,684. The median read of 64 to 500 kB fell from 709 to 483 ms. No request failed.

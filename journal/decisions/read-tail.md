@@ -29,6 +29,21 @@ The bold changes are kept.
 - **The wider start** also used every connected holder for records below 300 kB. That repeated 6% more bytes for no gain, and was left out. It costs 2 or 3 more handshakes for a read of 0.3 to 1 MiB.
 - **A silent holder** is late once a request that was sent half a round trip later has succeeded. A fixed time would hand over the parts that merely wait behind others on a slow downlink.
 
+## All changes together, on busy gateways
+
+In a further run, 5 gateways took all reads. Cells are the mean and the 90th percentile in ms, before and after, of 14 to 116 reads.
+
+| Records | No paused member | A paused member |
+| --- | --- | --- |
+| 65 to 300 kB | 374, 571; 380, 595 | 510, 923; 373, 554 |
+| 0.3 to 1 MiB | 578, 916; 543, 758 | 669, 1,116; 592, 970 |
+| Over 1 MiB | 740, 950; 698, 895 | 786, 985; 730, 1,020 |
+
+So a read above 1 MiB still takes about 0.7 s with so few connections. That run had too few reads to separate the rule for silent holders, or parts of 64 KiB. `TestSilentPeerIsLateOnceItIsOvertaken` shows the rule's gain in a model.
+
+**Uploads** of 1 to 2 MiB had parallel connections in half of the cases. With them, 75 took a mean of 1,030 ms and a 90th percentile of 1,395. Without them, 72 took 923 and 1,024, although the slowest took 2,989 against 1,648.
+The entry node and each relay dialed 6 connections to every target. Above 200 members no transfer does so now.
+
 ## Delays that grew with the load
 
 - Under a congestion of 210 ms or more, a read postponed its hedge by 8 times the excess. It now hedges once later reads have overtaken it, and checks that every 250 ms. With all replies late by 0.5 s, a lost request costs under 2 s in all: `TestLatePingsDoNotPostponeAHedge`.

@@ -12,7 +12,7 @@ func init() {
 			{reads, " && !ticket.IsOvertaken()", ""},
 		}},
 		{"reads in a large network dial parallel connections", detectByTest("testing/sim", "TestReadInALargeNetworkDialsNoParallelConnection"), []edit{
-			{"protocol/coordinator/partsize.go", "scaledSize == minPartSize && view", "false && view"},
+			{"protocol/coordinator/partsize.go", " || view.Ring.Len() > forwardingMemberCount", ""},
 		}},
 	})
 }

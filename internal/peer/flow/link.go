@@ -224,7 +224,11 @@ func (l *Link) admitWaiters(now sched.Instant) {
 
 func (l *Link) runReviews() {
 	for isReviewing := true; isReviewing; isReviewing = l.reviewWaiters() {
-		sched.Sleep(l.runtime, reviewInterval)
+		if meter, canMeasure := l.runtime.(sched.DelayMeter); canMeasure && l.isDownlink {
+			meter.MeasureDelay(reviewInterval) // Unlike Sleep, it returns through the run queue in which the replies wait.
+		} else {
+			sched.Sleep(l.runtime, reviewInterval)
+		}
 	}
 }
 

@@ -314,11 +314,18 @@ func (s *schedule) finishRequest(now sched.Instant, finished request, outcome Ou
 }
 
 // noteOvertaking marks the peers that were asked for the part of finished earlier, and have not answered.
+// It then also marks those that have answered no earlier request, because the few hedges may all have gone to one slow peer.
 func (s *schedule) noteOvertaking(now sched.Instant, finished request) {
-	for index, peer := range s.peers {
-		if slices.ContainsFunc(peer.requests, func(other request) bool {
+	isOvertaken := func(peer peerState) bool {
+		return slices.ContainsFunc(peer.requests, func(other request) bool {
 			return other.partIndex == finished.partIndex && other.sentAt < finished.sentAt
-		}) {
+		})
+	}
+	if !slices.ContainsFunc(s.peers, isOvertaken) {
+		return
+	}
+	for index, peer := range s.peers {
+		if isOvertaken(peer) || peer.replyCount == 0 && len(peer.requests) > 0 && peer.progressAt < finished.sentAt {
 			s.peers[index].overtakenAfter = max(now.Sub(finished.sentAt), 1)
 		}
 	}

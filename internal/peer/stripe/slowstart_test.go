@@ -66,3 +66,13 @@ func TestSilentPeerIsLateOnceItIsOvertaken(t *testing.T) {
 		t.Errorf("%d parts took %v and %d requests, expected at most 6 round trips of %v and %d", partCount, elapsed, requestCount, distantRoundTrip, partCount+slowStartWindow)
 	}
 }
+
+func TestOneHedgeShowsThatAllSilentPeersAreLate(t *testing.T) {
+	const start, hedgedAt = sched.Instant(time.Hour), sched.Instant(time.Hour + minHedgeDelay)
+	plan := newSchedule(3, 3, 3, 4)
+	plan.finishRequest(start.Add(time.Millisecond), plan.assignParts(start, 3)[2], PartDone)
+	plan.finishRequest(hedgedAt.Add(time.Millisecond), plan.addRequest(request{2, 0, hedgedAt}), PartDone)
+	if plan.observeHealth(hedgedAt.Add(time.Millisecond), 1, rpc.Health{}); !plan.peers[1].isLate {
+		t.Error("peer 1 is not late, although it is as silent as peer 0, whose part a hedge has overtaken")
+	}
+}

@@ -70,6 +70,8 @@ type Transfer struct {
 	TakeReplies func(peer *identity.Member, partIndex int) *sched.Queue[rpc.Reply]
 	// IsPartDone, if not nil, reports the parts that have arrived in another way.
 	IsPartDone func(partIndex int) bool
+	// OnSlowPeer, if not nil, is called after a success with each peer that was late, has been overtaken and has answered no request.
+	OnSlowPeer func(peer *identity.Member)
 	// ShouldStop, if not nil, ends the transfer like its deadline.
 	ShouldStop func() bool
 }
@@ -111,6 +113,7 @@ func (t *Transfer) Run() bool {
 			plan.queueDelay = max(plan.queueDelay, hopCount*t.Congestion.GetQueueDelay(now))
 		}
 		if t.observeProgress(plan, now); plan.remainingCount == 0 || now >= t.Deadline || t.ShouldStop != nil && t.ShouldStop() {
+			t.reportSlowPeers(plan)
 			return plan.remainingCount == 0
 		}
 		for _, next := range plan.assignParts(now, t.Width+int(now.Sub(startedAt)/widenInterval)) {
@@ -139,6 +142,14 @@ func (t *Transfer) Run() bool {
 				t.Congestion.AddSample(t.Runtime.Now(), (next.reply.Elapsed-next.reply.DialTime)/hopCount, t.Client.GetBaseRoundTrip())
 			}
 			plan.finishRequest(t.Runtime.Now(), next.request, outcome)
+		}
+	}
+}
+
+func (t *Transfer) reportSlowPeers(plan *schedule) {
+	for index, peer := range plan.peers {
+		if t.OnSlowPeer != nil && plan.remainingCount == 0 && peer.isLate && peer.overtakenAfter > 0 && peer.replyCount == 0 {
+			t.OnSlowPeer(t.Peers[index])
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (r *readAttempt) downloadRecord(holder *identity.Member, size int) bool {
 	others, connectedCount := s.RankMembers(slices.DeleteFunc(listOtherMembers(r.view, r.group), func(member *identity.Member) bool {
 		return member.Position() == holder.Position() || s.Client.GetHealth(member).IsSuspect
 	}))
-	plan := s.planReadParts(r.view, size)
+	plan := s.planReadParts(r.view)
 	width := min(1+(size-1)/(minStripePartCount*plan.scaledSize), max(1+connectedCount, size/(minDialPartCount*plan.scaledSize)))
 	if plan.windowFactor == slowStartWindowFactor {
 		width = max(width, size/(minSlowStartPartCount*plan.scaledSize))
@@ -104,7 +104,7 @@ func moveToEnd(members, unanswered []*identity.Member) []*identity.Member {
 
 func (r *readAttempt) downloadParts(result download, peers []*identity.Member, width int, deadline sched.Instant, ticket *flow.Ticket) bool {
 	s, layout := r.service, result.Layout
-	plan, hasOtherSize := s.planReadParts(r.view, layout.Size), map[*identity.Member]bool{}
+	plan, hasOtherSize := s.planReadParts(r.view), map[*identity.Member]bool{}
 	if link := s.downlink.GetState(); link.IsMeasured && link.BytesPerSecond < minParallelDownlinkRate {
 		plan.windowFactor, plan.extraConnectionCount = 1, 0
 	}

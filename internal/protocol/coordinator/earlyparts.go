@@ -35,7 +35,7 @@ type earlyParts struct {
 // requestEarlyParts returns nil unless the whole group is distant, connected and responsive. During a congestion near holders seem distant too,
 // and 6 more requests for each small read would sustain it.
 func (s *Reader) requestEarlyParts(key record.Key, view *membership.View, group []*identity.Member) *earlyParts {
-	plan := s.planReadParts(view, record.MaxSize)
+	plan := s.planReadParts(view)
 	isDistant := plan.scaledSize <= minPartSize && s.Client.GetCongestion() <= s.Client.GetBaseRoundTrip()/congestedRoundTripDivisor
 	if !isDistant || len(group) < quorum.GroupSize || slices.ContainsFunc(group, func(member *identity.Member) bool {
 		health := s.Client.GetHealth(member)

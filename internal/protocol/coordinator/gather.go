@@ -106,7 +106,7 @@ func (s *Relay) waitForParts(assembly *stripe.Assembly, timeout time.Duration) b
 func (s *Relay) gatherParts(id uploadID, assembly *stripe.Assembly, elapsed time.Duration) (isComplete, isDeferred bool) {
 	view := s.Membership.GetLocalState().View
 	peers, _ := s.RankMembers(listOtherMembers(view, view.Ring.FindGroup(id.key)))
-	plan := s.planParts(view, assembly.Size)
+	plan := s.planParts(view)
 	transfer := stripe.Transfer{
 		Runtime: s.Runtime, Client: s.Client, Class: transport.ClassWrite, Deadline: s.Runtime.Now().Add(RequestTimeout),
 		Peers: peers, PartCount: assembly.CountParts(), Width: quorum.GroupSize, Link: s.uplink, Congestion: &s.writeCongestion,

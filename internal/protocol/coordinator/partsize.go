@@ -25,8 +25,6 @@ const (
 	parallelRate = 10_500_000
 	// slowStartWindowFactor lets the window of a read on one connection grow for 5 round trips.
 	slowStartWindowFactor = 2
-	// An upload of minDialSize bytes outlasts a handshake.
-	minDialSize = 1 << 20
 )
 
 // choosePartSize returns the size of a part, and the bytes that one connection carries in the same time as a distant one carries minPartSize.
@@ -60,21 +58,21 @@ type partPlan struct {
 	partInterval         time.Duration
 }
 
-// planParts spreads a record of size bytes over parallel connections if the peers are distant, and if the handshakes pay off:
-// in this transfer, or in later ones because the network is small.
-func (s *peerClient) planParts(view *membership.View, size int) partPlan {
+// planParts spreads a record over parallel connections if the peers are distant and few. In a large network, those connections
+// are ready only when the transfer ends, and are seldom used again. See journal/decisions/read-tail.md.
+func (s *peerClient) planParts(view *membership.View) partPlan {
 	partSize, scaledSize := s.choosePartSize()
-	if scaledSize != minPartSize || size < minDialSize && view.Ring.Len() > forwardingMemberCount {
+	if scaledSize != minPartSize || view.Ring.Len() > forwardingMemberCount {
 		return partPlan{partSize: partSize, scaledSize: scaledSize, windowFactor: 1}
 	}
 	return partPlan{replica.ParallelPartSize, scaledSize, parallelWindowFactor, parallelConnectionCount, replica.ParallelPartSize * time.Second / parallelRate}
 }
 
-// planReadParts is planParts for a read. In a large network, parallel connections are ready only when the read ends, and are seldom used again.
-func (s *peerClient) planReadParts(view *membership.View, size int) partPlan {
-	partSize, scaledSize := s.choosePartSize()
-	if scaledSize == minPartSize && view.Ring.Len() > forwardingMemberCount {
-		return partPlan{partSize: partSize, scaledSize: scaledSize, windowFactor: slowStartWindowFactor}
+// planReadParts is planParts for a read, whose window on a single distant connection follows the slow start.
+func (s *peerClient) planReadParts(view *membership.View) partPlan {
+	plan := s.planParts(view)
+	if plan.scaledSize == minPartSize && plan.extraConnectionCount == 0 {
+		plan.windowFactor = slowStartWindowFactor
 	}
-	return s.planParts(view, size)
+	return plan
 }

@@ -201,7 +201,7 @@ func (s *Reader) isLeaseRenewedOnTime() bool {
 }
 
 func (r *readAttempt) buildRequest() transport.Message {
-	plan := r.service.planReadParts(r.view, replica.SmallRecordSize)
+	plan := r.service.planReadParts(r.view)
 	request := wire.Read{Key: r.key, Group: r.group.ComputeID(), SizeLimit: uint32(min(2*plan.partSize, replica.SmallRecordSize)), LastResort: r.isLastResort}
 	request.ShouldPrefetch = plan.scaledSize == minPartSize // A distant holder's seek fits in the round trip.
 	message := wire.Encode(wire.MethodRead, &request)

@@ -46,7 +46,7 @@ func (s *Relay) HandleWritePart(header *wire.WritePart, request transport.Messag
 // A congested node also waits for the others. It returns false if no target has the part, although one was awaited.
 func (s *Relay) relayPart(view *membership.View, header *wire.WritePart, request transport.Message, targets []*identity.Member) bool {
 	relayed := wire.Encode(wire.MethodWritePart, &wire.WritePart{ID: header.ID})
-	relayed.Body, relayed.ExtraConnectionCount = request.Body, s.planParts(view, int(header.ID.Scatter.Size)).extraConnectionCount
+	relayed.Body, relayed.ExtraConnectionCount = request.Body, s.planParts(view).extraConnectionCount
 	if request.Release != nil {
 		// The transport releases each copy once it has been written. After a failed call the buffer is left to the garbage collector.
 		var writtenCount atomic.Int32

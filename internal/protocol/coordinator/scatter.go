@@ -38,7 +38,7 @@ func (s *Writer) scatterRecord(item record.Record, deadline sched.Instant, ticke
 	view := s.Membership.GetLocalState().View
 	group := view.Ring.FindGroup(item.Key)
 	relays, _ := s.RankMembers(listOtherMembers(view, group))
-	plan := s.planParts(view, len(item.Data))
+	plan := s.planParts(view)
 	partSize, scaledSize := limitPartSize(plan.partSize, s.uplink), plan.scaledSize
 	// A short record is spread over more relays, down to parts that fit in a connection's initial congestion window.
 	layout := stripe.Layout{Size: len(item.Data), PartSize: min(partSize, max(scaledSize/3, len(item.Data)/max(len(relays), 1)+1))}
@@ -65,6 +65,7 @@ func (s *Writer) scatterRecord(item record.Record, deadline sched.Instant, ticke
 			relays = others
 		}
 	}
+	relays = s.omitLateRelays(relays)
 	if s.uplink.GetState().BacklogDelay > minBalancedBacklog {
 		s.sortByPendingParts(relays)
 	}
@@ -97,6 +98,7 @@ func (s *Writer) scatterRecord(item record.Record, deadline sched.Instant, ticke
 			}
 			return stripe.PartDone
 		},
+		OnSlowPeer: s.markUnlessStalled,
 		// The first hop was measured earlier. It is slower if the uplink has carried the parts of other nodes since.
 		ShouldStop: func() bool {
 			return s.relayedCount.Load() == relayedCount && hops.areWholeCopiesFaster(getAdmissionDeadline(deadline))
@@ -109,6 +111,18 @@ func (s *Writer) scatterRecord(item record.Record, deadline sched.Instant, ticke
 		return wire.Scatter{}, true
 	}
 	return scatter, false
+}
+
+// omitLateRelays removes up to quorum.MaxMissing relays that were recently late. Each part would add several copies to the queue of a slow uplink.
+func (s *Writer) omitLateRelays(relays []*identity.Member) []*identity.Member {
+	remainingCount := min(quorum.MaxMissing, len(relays)-quorum.MaxMissing-1)
+	return slices.DeleteFunc(relays, func(relay *identity.Member) bool {
+		isOmitted := remainingCount > 0 && s.Client.GetHealth(relay).IsLate
+		if isOmitted {
+			remainingCount--
+		}
+		return isOmitted
+	})
 }
 
 // listOtherMembers returns the members of view at positions, except this node.

@@ -123,9 +123,9 @@ func (f *guardFixture) uploadRecordsInGroup(recordCount int) []*trackedRecord {
 	return records
 }
 
-func TestKnownBugSlowUplinkDelaysABatchRead(t *testing.T) {
+func TestSlowUplinkDoesNotDelayABatchRead(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "slow-holder-delays-batch-reads", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "the preferred holder is slow", guardMemberCount, func(f *guardFixture) {
 		entry, slow, records, batchCount := f.getFarthest(), f.nearest[0], f.uploadRecordsInGroup(30), 0
 		f.preferMembers(entry, f.nearest[:1])
 		f.limitRelay(slowUplinkBytesPerSecond, func(sender, _ *member) bool { return sender == slow })
@@ -136,10 +136,7 @@ func TestKnownBugSlowUplinkDelaysABatchRead(t *testing.T) {
 		})
 		elapsed := f.measureBatchRead(entry, records)
 		f.require(batchCount == 1, "the slow holder got %d batches, expected 1", batchCount)
-		if elapsed >= time.Second {
-			return fmt.Errorf("ReadRecords took %v, expected under 1s", elapsed)
-		}
-		return nil
+		f.require(elapsed < time.Second, "ReadRecords took %v, expected under 1s", elapsed)
 	})
 }
 
