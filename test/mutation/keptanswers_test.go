@@ -11,6 +11,9 @@ func init() {
 		{"answer without its records is kept", kept, []edit{{file, " || !c.fetcher.hasEveryRecord()", ""}}},
 		{"answer from before a confirmation is kept", kept, []edit{{file, " || c.localState.Unconfirmed.Overlaps(c.cell.Range)", ""}}},
 		{"no answer is kept", detectByTest("testing/sim", "TestAnswersOfNearbyMembersAddUp"), []edit{{"protocol/replication/reconcile.go", "c.addKeptAnswers()", ""}}},
+		{"failed comparison drops the kept answers", detectByTest("testing/sim", "TestAnswersOfNearbyMembersAddUp"), []edit{
+			{file, "c.listKeptAnswers(c.findKeptAnswers())", "c.listKeptAnswers(nil)"},
+		}},
 		{"cell with responsive sources counts as blocked", detectByTest("testing/sim", "TestCellWithResponsiveSourcesKeepsANodeUnready"), []edit{
 			{file, "-s.config.Client.CountResponsive(last.silent)", ""},
 		}},

@@ -98,14 +98,19 @@ func (t *attemptTable) removeOutside(retained record.RangeSet) {
 	maps.DeleteFunc(t.attempts, func(keys record.Range, _ *attempt) bool { return !retained.Covers(keys) })
 }
 
-// addKeptAnswers makes a source of each asked member that has stalled since it answered an earlier attempt.
-func (c *comparison) addKeptAnswers() {
+// findKeptAnswers returns those of the last attempt, unless the group, the lease or the node's record has changed.
+func (c *comparison) findKeptAnswers() []sourceAnswer {
 	last := c.service.attempts.find(c.cell.Range)
 	if last == nil || last.self != c.localState.Self || !last.isCurrent(c.localState, c.cell.Range) {
-		return
+		return nil
 	}
+	return last.answers
+}
+
+// addKeptAnswers makes a source of each asked member that has stalled since it answered an earlier attempt.
+func (c *comparison) addKeptAnswers() {
 	// A member with another record, as after an eviction, is another element of asked.
-	c.adoptAnswers(last.answers, func(member *identity.Member) bool {
+	c.adoptAnswers(c.findKeptAnswers(), func(member *identity.Member) bool {
 		return slices.Contains(c.asked, member) && !c.isSource(member) && c.service.Client.GetHealth(member).IsStalled
 	})
 }
@@ -123,13 +128,19 @@ func (c *comparison) isSource(member *identity.Member) bool {
 	return slices.ContainsFunc(c.answers, func(result sourceAnswer) bool { return result.member == member })
 }
 
-// listKeptAnswers returns the answers that a later comparison may use.
-func (c *comparison) listKeptAnswers() []sourceAnswer {
+// listKeptAnswers returns the answers that a later comparison may use. Those of earlier stay if the comparison has ended before it reached their members.
+func (c *comparison) listKeptAnswers(earlier []sourceAnswer) []sourceAnswer {
 	// The fetcher may have accepted a source without its records, and no answer from before a confirmation completes a cell.
 	if c.isCopy || !c.fetcher.hasEveryRecord() || c.localState.Unconfirmed.Overlaps(c.cell.Range) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.answers), func(result sourceAnswer) bool { return c.cell.Group.Contains(result.member.Position()) })
+	kept := slices.DeleteFunc(slices.Clone(c.answers), func(result sourceAnswer) bool { return c.cell.Group.Contains(result.member.Position()) })
+	for _, result := range earlier {
+		if !slices.Contains(c.asked, result.member) && c.localState.GetMember(result.member.Position()) == result.member {
+			kept = append(kept, result)
+		}
+	}
+	return kept
 }
 
 // noteAttempt records verdict for the status and for the next comparison.
@@ -138,7 +149,7 @@ func (c *comparison) noteAttempt(verdict voting.Verdict) {
 	if verdict.Outcome != voting.OutcomeComplete {
 		latest = &attempt{
 			group: c.groupID, self: c.localState.Self, leasedAt: c.localState.LeasedAt, isCopy: c.isCopy,
-			awaited: c.describeAwaited(verdict), answers: c.listKeptAnswers(),
+			awaited: c.describeAwaited(verdict), answers: c.listKeptAnswers(c.findKeptAnswers()),
 		}
 		if verdict.HasTooManySilentHolders() {
 			latest.silent = c.localState.GetMembers(verdict.Silent)

@@ -44,7 +44,7 @@ func TestOnlyFetchedAnswersFromOutsideTheGroupAreKept(t *testing.T) {
 			cell: placement.Cell{Range: record.FullRange, Group: placement.Group{inside.member.Position()}},
 		}
 		testCase.change(&c)
-		if kept := c.listKeptAnswers(); len(kept) != testCase.expectedCount || len(kept) > 0 && kept[0] != outside {
+		if kept := c.listKeptAnswers(nil); len(kept) != testCase.expectedCount || len(kept) > 0 && kept[0] != outside {
 			t.Errorf("%s: kept %v, expected %d answers from outside the group", name, kept, testCase.expectedCount)
 		}
 	}

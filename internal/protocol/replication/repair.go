@@ -15,9 +15,13 @@ import (
 
 const (
 	firstSyncRetryDelay = 20 * time.Millisecond
-	// maxConfirmationWait, less 5 round trips, bounds how long the keys of a take-over wait for its confirmation before they are compared.
+	// maxConfirmationWait, less 5 round trips, bounds how long the confirmed keys of a take-over wait for the others before they are compared.
 	// A distant node is limited by its round trips instead of its CPU, and does not wait.
 	maxConfirmationWait = 400 * time.Millisecond
+	// The unconfirmed keys wait for confirmationWaitPerMember for each member, up to maxUnconfirmedWait. An earlier comparison has to be
+	// repeated, and in a large network it asks hundreds of members, most of which lack the new view.
+	confirmationWaitPerMember = 10 * time.Millisecond
+	maxUnconfirmedWait        = 10 * time.Second
 	// minComparisonInterval spaces the comparisons of complete cells that hints and departures request.
 	minComparisonInterval = time.Second
 	// maxPostponement bounds their delay by an overload.
@@ -105,8 +109,9 @@ type repairScheduler struct {
 	// resolveAt is the time of the next comparison of the cells that still have former holders, or zero.
 	resolveAt         sched.Instant
 	hasNoFormerHolder bool
-	// confirmationDueAt ends the wait for a confirmation. It is zero while every key is confirmed.
-	confirmationDueAt sched.Instant
+	// confirmationDueAt ends the wait of all gained keys for a confirmation, and unconfirmedDueAt that of the unconfirmed ones.
+	// Both are zero while every key is confirmed.
+	confirmationDueAt, unconfirmedDueAt sched.Instant
 	// unconfirmed has the keys whose comparison began before their confirmation, and so is repeated as soon as that arrives.
 	unconfirmed record.RangeSet
 }
@@ -304,14 +309,18 @@ func (r *repairScheduler) postponeCompleteCells(now sched.Instant) bool {
 // and would fail at the members that lack the new view.
 func (r *repairScheduler) listAwaitingConfirmation(localState *membership.LocalState, now sched.Instant) record.RangeSet {
 	if len(localState.Unconfirmed) == 0 {
-		r.confirmationDueAt = 0
+		r.confirmationDueAt, r.unconfirmedDueAt = 0, 0
 	} else if r.confirmationDueAt == 0 {
 		r.confirmationDueAt = now.Add(maxConfirmationWait - 5*r.service.Client.GetBaseRoundTrip())
+		r.unconfirmedDueAt = now.Add(min(time.Duration(localState.ActiveCount)*confirmationWaitPerMember, maxUnconfirmedWait))
 	}
-	if now >= r.confirmationDueAt {
-		return nil
+	switch {
+	case now < r.confirmationDueAt:
+		return localState.Ledger.ListKeys(voting.StateFetching)
+	case now < r.unconfirmedDueAt:
+		return localState.Ledger.ListKeys(voting.StateFetching).Intersect(localState.Unconfirmed)
 	}
-	return localState.Ledger.ListKeys(voting.StateFetching)
+	return nil
 }
 
 // collectRequests adds the cells that have a reason for another comparison to requested, or to unresolved if that is a former holder.
@@ -401,8 +410,10 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	if r.window.isWithholding || r.slowWindow.isWithholding {
 		next = min(next, now.Add(minSlotDuration/2))
 	}
-	if r.confirmationDueAt > now {
-		next = min(next, r.confirmationDueAt)
+	for _, dueAt := range []sched.Instant{r.confirmationDueAt, r.unconfirmedDueAt} {
+		if dueAt > now {
+			next = min(next, dueAt)
+		}
 	}
 	return min(next, cmp.Or(r.resolveAt, next), cmp.Or(r.stallCheckAt, next))
 }

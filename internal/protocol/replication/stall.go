@@ -30,6 +30,8 @@ const (
 const (
 	earlyBackoffDivisor = 2
 	earlyLeaseDivisor   = 8
+	// If it awaits only members that do not respond, it waits twice that share from its second attempt on: their first reply ends the wait.
+	unresponsiveLeaseDivisor = earlyLeaseDivisor / 2
 )
 
 // awaitedMember is the state of a member that kept a comparison undecided.
@@ -50,6 +52,10 @@ type undecidedCell struct {
 
 func (c *undecidedCell) mayAwaitPresentMember() bool {
 	return slices.ContainsFunc(c.awaited, func(awaited awaitedMember) bool { return awaited.record == nil || awaited.record.IsPresent() })
+}
+
+func (c *undecidedCell) awaitsOnlyUnresponsiveMembers() bool {
+	return c.mayAwaitPresentMember() && !slices.ContainsFunc(c.awaited, func(awaited awaitedMember) bool { return awaited.isResponsive })
 }
 
 // stallTracker has the cells whose latest comparison was not complete.
@@ -112,7 +118,9 @@ func (s *stallTracker) noteVerdict(cell placement.Cell, verdict voting.Verdict, 
 	} else if mayStall {
 		next.retryAt = now.Add(min(absentBackoffFactor*stalledFor, maxAbsentDelay))
 	}
-	if !isComplete {
+	if isRepeated := next.since < now; !isComplete && isRepeated && next.awaitsOnlyUnresponsiveMembers() {
+		next.retryAt = max(next.retryAt, now.Add(s.Network.LeaseDuration()/unresponsiveLeaseDivisor))
+	} else if !isComplete {
 		next.retryAt = max(next.retryAt, now.Add(min(now.Sub(next.since)/earlyBackoffDivisor, s.Network.LeaseDuration()/earlyLeaseDivisor)))
 	}
 	expiredAt := now.Add(-checkTimeoutCount*timeout - maxCheckDelay)

@@ -43,11 +43,20 @@ func TestAnswersOfNearbyMembersAddUp(t *testing.T) {
 		f.requireRead("before the first member has answered", entry, unwritten, api.ErrUnavailable)
 		f.requireAwaited(f.nearest[0], first, "no reply")
 		f.pauseNode(second)
-		f.sleep(time.Second)
+		f.refuseSummariesBriefly()
 		resumeFirst()
 		f.sleep(15 * time.Second)
 		f.requireRead("after both have answered", entry, unwritten, api.ErrNotFound)
 	})
+}
+
+// refuseSummariesBriefly makes the comparisons of 10 s fail before they reach the nearby members.
+func (f *guardFixture) refuseSummariesBriefly() {
+	for _, m := range f.getGroup() {
+		f.limitResponders(wire.MethodSummarize, m)
+	}
+	f.sleep(10 * time.Second)
+	f.removeFilters()
 }
 
 // /readyz answers 503 unless api.Status.IsReady holds.
@@ -121,5 +130,21 @@ func TestAlarmAdvisesNoLossOfARecentlyEvictedMember(t *testing.T) {
 			f.require(alarms == "" || strings.Contains(alarms, acceptLossCommand), "the alarm of %v is %q, expected it to name %q", m, alarms, acceptLossCommand)
 		}
 		f.require(f.hasLossAlarm(), "the possible-loss alarm has cleared")
+	})
+}
+
+// The round trip of 700 ms is far below the lease of 50 s, so the rings follow each other without a pause.
+func TestSlowRoundTripsDoNotHoldTheRingsOfACatchUp(t *testing.T) {
+	t.Parallel()
+	runSimpleScript(t, func(s *simulation) {
+		const timeout = 17 * time.Second // With pauses it takes 20 s, and without them 13.
+		s.startRingNetwork(32, 16, 10*time.Minute)
+		s.network.Conditions.Delay = 350 * time.Millisecond
+		restarted, startedAt := s.members[0], s.scheduler.Now()
+		s.restartMembers([]*member{restarted})
+		if !s.waitUntil(3*timeout, time.Second, restarted.isVoting) || s.scheduler.Now()-startedAt > timeout {
+			s.fail(checkScript, "the catch-up took at least %v, expected at most %v", s.scheduler.Now()-startedAt, timeout)
+		}
+		t.Logf("the catch-up took %v", s.scheduler.Now()-startedAt)
 	})
 }
