@@ -25,6 +25,9 @@ func init() {
 		{"an interruption counts as silence", silence, []edit{{"rules/lease/holder.go", "h.reachingUntil.Add(-h.LeaseDuration), now", "now, now"}}},
 		{"earlier silence counts at once", silence, []edit{{"rules/lease/holder.go", "silence >= h.LeaseDuration/2", "true"}}},
 		{"a heartbeat ends no earlier silence", silence, []edit{{"rules/lease/holder.go", "max(lastHeardAt, h.earlierSince)", "h.earlierSince"}}},
+		{"an activation waits for a silent neighbor", detectBy("TestSilentNeighborDelaysOnlyTheConfirmation"), []edit{
+			{directory + "silentsubject.go", "!slices.Contains(view.ListNeighbors(a.position, 1), member) && ", ""},
+		}},
 		{"an activated joiner is not dialed", detectBy("TestUndialableMemberDialsAJoinerThatActivatedDuringItsSilence"), []edit{
 			{directory + "probe.go", "append(waiting, activated...)", "append(waiting, activated[:0]...)"},
 		}},

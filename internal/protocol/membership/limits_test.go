@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -191,5 +192,36 @@ func TestUndialableMemberDialsAJoinerThatActivatedDuringItsSilence(t *testing.T)
 	n.scheduler.RunFor(4 * time.Second)
 	if !n.services[undialable].client.IsConnected(service.GetLocalState().Self) {
 		t.Errorf("member %d has not dialed the newcomer", undialable)
+	}
+}
+
+// A newcomer displaces its neighbors from panels. This one accepts no connections.
+func TestSilentNeighborDelaysOnlyTheConfirmation(t *testing.T) {
+	n := startTestNetwork(t, memberview.MaxSurveyedCount+1)
+	newcomer := n.addNewcomer(5)
+	n.scheduler.RunFor(2 * time.Second)
+	service := n.services[newcomer]
+	view := service.GetLocalState().View
+	neighbors := slices.DeleteFunc(view.ListNeighbors(service.position, 1), func(member *identity.Member) bool {
+		return !slices.Contains(view.ListAffected(nil), member) || slices.Contains(memberview.SelectPanel(view.GetActiveRing(), member.Position()), service.position)
+	})
+	if len(neighbors) == 0 {
+		t.Fatal("no neighbor is displaced without being a subject")
+	}
+	neighbor := slices.Index(n.keys, neighbors[0].Certificate.PublicKey)
+	n.processes[neighbor].Crash()
+	n.processes[newcomer].Go(func() {
+		if service.MayActivate() {
+			n.changeState(newcomer, identity.StateActive)
+		}
+	})
+	n.scheduler.RunFor(2 * time.Second)
+	if localState := service.GetLocalState(); localState.Self.State != identity.StateActive || !localState.IsActivationUnconfirmed {
+		t.Fatalf("the state is %v and unconfirmed = %t, expected an unconfirmed activation", localState.Self.State, localState.IsActivationUnconfirmed)
+	}
+	n.listenAddresses = map[int]string{neighbor: "unpublished"}
+	n.restartAfterPowerLoss(neighbor)
+	if n.scheduler.RunFor(6 * time.Second); service.GetLocalState().IsActivationUnconfirmed {
+		t.Error("the activation is unconfirmed after the neighbor's return")
 	}
 }

@@ -14,18 +14,18 @@ import (
 // An active node abstains until every affected member has saved its record, whenever it has activated. Waiting with the activation
 // only ensures that this ends. It does end if each silent member either returns and sends the node a heartbeat, or is evicted without its vote.
 
-// mayActivateWithout reports whether each of silent can be evicted without any newcomer, and has answered an earlier round or has this node
-// on its panel after the activation. Some member is always paused, so the answers need not be simultaneous. But they do not show
+// mayActivateWithout reports whether each of silent can be evicted without any newcomer, and has answered an earlier round or will send
+// this node heartbeats, as a subject or a neighbor. Some member is always paused, so the answers need not be simultaneous. But they do not show
 // that a member still runs: after a loss, all the newcomers that were waiting would otherwise activate, and could block its eviction.
 func (a *activator) mayActivateWithout(view *View, silent []*identity.Member) bool {
 	unanswered := a.listUnanswered(silent)
-	isDisplaced := func(member *identity.Member) bool { // One that accepts no connections would not dial an active node.
-		return !slices.Contains(memberview.SelectPanel(view.GetActiveRing(), member.Position()), a.position)
+	sendsNoHeartbeat := func(member *identity.Member) bool { // If it accepts no connections, it would never dial the active node.
+		return !slices.Contains(view.ListNeighbors(a.position, 1), member) && !slices.Contains(memberview.SelectPanel(view.GetActiveRing(), member.Position()), a.position)
 	}
 	isUnevictable := func(member *identity.Member) bool {
 		return member.Position() == a.attempt.unevictable && a.runtime.Now() < a.attempt.pollAt
 	}
-	if len(unanswered) > maxUnreachedCount || slices.ContainsFunc(unanswered, isDisplaced) || slices.ContainsFunc(silent, isUnevictable) {
+	if len(unanswered) > maxUnreachedCount || slices.ContainsFunc(unanswered, sendsNoHeartbeat) || slices.ContainsFunc(silent, isUnevictable) {
 		return false
 	}
 	const panelSize = quorum.PanelSize // A smaller network relies on a survey.

@@ -77,7 +77,9 @@ func TestActivationLeavesASilentSubjectEvictable(t *testing.T) {
 		{"the silent member would send no heartbeat", 1, func(n *testNetwork, newcomers []int) int {
 			service := n.services[newcomers[0]]
 			index := slices.IndexFunc(n.certificates, func(certificate identity.Certificate) bool {
-				return !slices.Contains(memberview.SelectPanel(service.GetLocalState().PresentRing, certificate.Position), service.position)
+				view := service.GetLocalState().View
+				return !slices.Contains(memberview.SelectPanel(view.PresentRing, certificate.Position), service.position) &&
+					!slices.Contains(view.ListNeighbors(service.position, 1), view.GetMember(certificate.Position))
 			})
 			n.isolate(index)
 			return index
