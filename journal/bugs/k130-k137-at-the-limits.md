@@ -5,9 +5,7 @@ They are left to the work on speed, and no fix is attempted here. Each test runs
 
 ## K130: a lagging node receives each member record many times
 
-- **Cause.** Each mismatch of views starts a table exchange, limited only per peer (`membership/exchange.go`). Only a difference of over 192 records is downloaded under a lock. Concurrent merges all verify a record before any stores it.
-- **State.** Open. In an experiment, a bound on the exchanges lowered 1,004 kB to 111 kB, and hardly changed the read p99.
-- **Test.** `TestKnownBugConcurrentExchangesRepeatRecords`: 7 exchanges receive 840 records to store 120. One exchange is the control.
+[Fixed](k130-repeated-member-records.md).
 
 ## K131: background work does not yield the processor
 
@@ -24,10 +22,7 @@ See [k133-failed-audits.md](k133-failed-audits.md).
 
 ## K134: an activation needs all its answers in one round
 
-- **Cause.** Each round discarded the replies of earlier ones, and some member is always paused.
-- **State.** Fixed for confirmations, which [keep their replies](lost-members-stay-active.md): `activation_needs_one_round.py` now synchronizes the returner among 204 members in 8.9 s, where 60 s were not enough. `TestConfirmationsOfSeveralRoundsAddUp` shows that.
-  Open for the pings before an activation: `MayActivate` starts a new `pingRound` at each call. Above 200 members it does without a silent member only if that will have the newcomer on its panel and can be evicted, so displaced members that pause in turn keep a newcomer joining. That case follows from the code, and was not run.
-- **Test.** `TestKnownBugPingsOfSeveralRoundsDoNotAddUp`: among 40 members, two sets of 6 are silent in turn, and no round succeeds. A round without silent members is the control.
+Fixed for [confirmations](lost-members-stay-active.md), and for [pings, steps and evictions](k134-activations-and-evictions.md).
 
 ## K137: false alarms
 

@@ -21,5 +21,12 @@ Each test got the absent vote without its fix, and has a mutation.
 
 A node that waits repeats its copy once in each lease duration. The heartbeat reply and version 5 of the saved state each gain an optional field, which aa26e3ce skips. A node of that release always passes for one without the flag.
 
-**Open.** A restored table is established, so a member that was restored from before the holder joined passes for a source of all tombstones. If the group hears no other, and the eviction is not nearby, the 404 remains: `TestKnownBugRestoredTablePassesForAnIntactOne`.
-A restore looks like a power loss. Distrusting both would leave no source after an outage of the whole network.
+## An outdated table passed for a source
+
+- **Symptom.** A member that was restored from before the holder joined has an established table, and so has a founder at its first start, however late. Emptied members took its empty list for all tombstones, and gave 404. Both are reproduced in the simulator only.
+- **Fix.** A member is a source only while its table is current. One that finds 3 unknown active members before then has missed history, and needs a source itself.
+  An eviction is distant only behind 14 active members, of which at least 8 became active after the holder had the record.
+- **Tried.** One unknown member as the limit. In seed 25, a dishonest member announced itself as active during a restart of the whole network, and no source was left.
+- **Cost.** 3 dishonest members can still do that, and so withhold rule 3 until a forced recovery.
+- **Open.** A table from before the holder joined that already has all but 2 of those members, as joiners or as evicted ones. The 404 then still needs every panel member that answers it, and the group, to lack the eviction: `TestKnownBugTableWithTheLaterJoinersPassesForAnIntactOne`.
+- **Tests.** `TestOutdatedTableIsNoSourceOfTombstones`, `TestMemberThatMissedAJoinIsNoSourceOfTombstones`.
