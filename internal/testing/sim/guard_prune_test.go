@@ -42,6 +42,9 @@ func (f *guardFixture) voteInTransientView(pruner *member, kind voteKind) {
 	for _, newcomer := range newcomers {
 		f.announceState(newcomer, identity.StateActive, pruner)
 	}
+	// A view follows pushed arrivals after a delay. Until then the pruner retains the key, which would hide a missing cancellation.
+	isDisplaced := f.waitUntil(f.networkFile.ProofLifetime()/2, time.Millisecond, func() bool { return pruner.run.node.GetStatus().SurplusCount > 0 })
+	f.require(isDisplaced, "%v has no surplus after the newcomers' return", pruner)
 }
 
 func TestAuditIsCheckedAtDeletion(t *testing.T) {
