@@ -57,6 +57,8 @@ type treeResponse struct {
 	hasStarted bool
 	// isCommitted is set once a failed read would cut the response short. From then on, a read on busy links is retried.
 	isCommitted atomic.Bool
+	// streamBytes, unless zero, is the size of the file that is sent. Its first chunk reserves the whole read-ahead, while a refusal can still be a 429.
+	streamBytes atomic.Int64
 }
 
 func (w *treeResponse) WriteHeader(status int) {
@@ -123,7 +125,8 @@ func (w *treeResponse) newBlockSource(heldCount int) tree.Source {
 		defer current.addActiveReads(-1)
 		var countedBytes atomic.Int64 // A block counts once, although every attempt admits it.
 		admit := func(size int) error {
-			return current.reserve(min(int(fetchedBytes.Add(int64(size)-countedBytes.Swap(int64(size)))), heldCount*size))
+			totalBytes := max(fetchedBytes.Add(int64(size)-countedBytes.Swap(int64(size))), w.streamBytes.Load())
+			return current.reserve(int(min(totalBytes, int64(heldCount*size))))
 		}
 		err = retryUntil(ctx, blockRetryTimeout, isLinkBusy, func() (err error) {
 			data, err = w.node.ReadRecord(key, admit)

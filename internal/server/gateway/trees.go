@@ -83,6 +83,9 @@ func serveFile(w *treeResponse, r *http.Request, id cid.Cid, size int64) error {
 		if err := w.admitStream(); err != nil {
 			return err
 		}
+		if ranges := r.Header.Get("Range"); ranges == "" || strings.HasSuffix(ranges, "-") {
+			w.streamBytes.Store(size)
+		}
 	}
 	file := io.NewSectionReader(fileContent{w}, 0, size)
 	w.isCommitted.Store(r.Method != http.MethodHead)
