@@ -17,7 +17,7 @@ func init() {
 		}},
 		{"a late tombstone is retired", byModel, []edit{{plan, "flags[hashTenure(tombstone.Tenure)] = 0", ""}}},
 		{"an omitted tenure is confirmed", byMembership("TestOmittedTenureIsNotConfirmed"), []edit{
-			{"protocol/membership/exchange.go", "e.publisher.GetLocalState().GetSnapshot().Omits(membertable.GetTenure(sender))", "false"},
+			{"protocol/membership/exchange.go", "!e.publisher.GetLocalState().GetSnapshot().Omits(", "true || !e.publisher.GetLocalState().GetSnapshot().Omits("},
 		}},
 		{"an earlier comparison counts", byMembership("TestMarkerNeedsAComparisonAfterTheSnapshot"), []edit{
 			{"protocol/membership/publish.go", " || view.GetSnapshot().Marker != b.publisher.GetLocalState().GetSnapshot().Marker", ""},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -56,24 +57,20 @@ func TestEvictionAndJoinAboveTheSurveyLimit(t *testing.T) {
 	service := n.services[newcomer]
 	failed := n.listIndexes(findAffected(service.GetLocalState().View, service.position), true)[0]
 	n.processes[failed].Crash()
-	tryActivation := func() (mayActivate bool) {
-		n.processes[newcomer].Go(func() {
-			if mayActivate = service.MayActivate(); mayActivate {
-				n.changeState(newcomer, identity.StateActive)
-			}
-		})
-		n.scheduler.RunFor(controlTimeout)
-		return mayActivate
+	n.processes[newcomer].Go(func() {
+		for !service.MayActivate() {
+			sched.Sleep(n.processes[newcomer], firstRetryInterval)
+		}
+		n.changeState(newcomer, identity.StateActive)
+	})
+	isConfirmed := func() bool {
+		localState := service.GetLocalState()
+		return localState.Self.State == identity.StateActive && localState.IsConfirmed()
 	}
-	if tryActivation() {
-		t.Fatalf("the newcomer may activate while member %d, which it affects, is silent", failed)
+	if !n.scheduler.RunUntil(2*controlTimeout+n.file.DepartureTimeout(), isConfirmed) {
+		t.Fatalf("the newcomer is %s and unconfirmed, and member %d is %s", service.GetLocalState().Self.State, failed, n.getState(newcomer, failed))
 	}
-	n.scheduler.RunFor(n.file.DepartureTimeout())
-	if state := n.getState(newcomer, failed); state != identity.StateDeparted {
-		t.Fatalf("member %d is %s, expected %s", failed, state, identity.StateDeparted)
-	}
-	mayActivate := tryActivation()
-	if localState := service.GetLocalState(); !mayActivate || !localState.IsConfirmed() || localState.ActiveCount != memberCount {
-		t.Errorf("may activate = %v, confirmed = %v, %d active members; expected both and %d", mayActivate, localState.IsConfirmed(), localState.ActiveCount, memberCount)
+	if state, count := n.getState(newcomer, failed), service.GetLocalState().ActiveCount; state != identity.StateDeparted || count != memberCount {
+		t.Errorf("at the confirmation, silent member %d is %s among %d active ones; expected %s and %d", failed, state, count, identity.StateDeparted, memberCount)
 	}
 }
