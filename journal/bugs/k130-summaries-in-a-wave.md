@@ -25,6 +25,19 @@ The bounds of a step were scaled so that the nodes behave like ones of 300 MB am
 
 Times are until half, 90% and all had finished. Not measured by itself: a join checks its capacity without the last ninth of its sizes, if those would fit at twice the average.
 
+## Real processes
+
+These runs also have the other changes to membership, pruning and transport, so they show no gain of a single one.
+
+| One run each | Before | After |
+| --- | --- | --- |
+| 100 of 1,000 return: requests for summaries for each, above idle (with the first 3 rows and the kept answers) | 7,000 | 3,100 |
+| 12 of 120 return on 5 cores, 6 paused: requests by the returners | 30,450 | 10,800 |
+| The same: seconds until the last is synchronized; CPU-seconds until then | 132; 135 | 92; 66 |
+
+`GOMEMLIMIT=64MiB fenwick bench events --rounds 1 --idle 30s` among 400 on 5 cores then gave 8.0 CPU-seconds and 8,550 calls for a join, 5.3 and 5,560 for an eviction, and 4.4 and 7,740 for a return.
+That misses 4 and 4,000. The return had 2,790 gossip messages, 2,320 requests for summaries and 1,670 challenges.
+
 ## Why kept answers are safe
 
 Rule 3 needs every nearby member as a source, and with 5% paused about half of the attempts lack one. A comparison has never had a bound on its duration, because its transfers take hours.
