@@ -52,6 +52,7 @@ The machine was shared, and positions differ between runs, so times vary by abou
 | `audits_fail_in_join_wave.py`: failed; calls per success; s | 34%; 34.7; 66 | 6%; 7.2; 55 |
 | `bench reclaim --nodes 14 --newcomers 6 --records 60000`, 3 pairs: s | 4.1, 3.6, 3.7 | 3.7, 3.7, 3.7 |
 | Its proof bytes per byte freed | 3.3, 3.4, 3.8 | 3.2, 3.3, 3.4 |
+| `bench return --nodes 14 --node-size 250MB --hour 5m --impaired`: s; failed audits | 3.8; 4 | 3.9; 0 |
 
 The last `reclaim` run of the new build was void, with a read p99 of 52 ms, while tests ran on its cores.
 
@@ -65,6 +66,7 @@ One that pauses unnoticed delays a tiny audit by under 1 s, and fails none.
 - Starting with a narrow window from a round trip of 8 ms instead of 50, with longer delays after "busy" in surveyed audits too: 7.8% and 6.3% failed, against 7.3% and 5.5%. So the script's limit of 7% has little margin.
 - **With all 90 nodes of that script on one journaled ext4 image, 64% failed before and 70% after.** In a trace of the new build, most proofs expired while the intent was synced. No schedule helps while fsyncs take most of the proof lifetime of 10 s. The script's figures above are from an image without a journal.
 - On 1,000 nodes, most late pruners had a cell with 2 paused members. With 5% paused, 4.4% of the cells have those, and so 88% of the pruners of 47 cells. Six proofs of seven cannot avoid that wait.
+- With rows 1 to 4, a return on 1,000 nodes made 157,000 queries instead of 661,000. Still, 22% of its audits failed, and 38% after the restart of 330. Row 5 and the awaited prover's exchange were not in that build.
 - One signature for several cells, which needs a new log format, could save at most the 7% of a wave's processor time that proofs' signatures take.
 
 ### Tests
