@@ -15,7 +15,7 @@ The bounds of a step were scaled so that the nodes behave like ones of 300 MB am
 | A copy that lacks under 1 MiB asks the 4 members nearest to the node, and pieces start in the order of their keys. | 30 of 300 | 75,600 calls by the returners | 55,600 |
 | An unconfirmed cell is not compared every 2 s, and its repetition asks a sample. | 30 of 300 | 61,400 | 55,600 |
 | It waits for its confirmation for 10 ms for each member, up to 10 s. | 30 of 300, 2 seeds | 58,700; 67,400 | 51,300; 64,600 |
-| **Answers from outside the group are kept.** | 40 of 120 restart, 2 seeds | Synchronized after 95, 161 and 164 s; 153, 250 and 252 s | 43, 105 and 107 s; 78, 153 and 154 s |
+| Answers from outside the group are kept (**undone**). | 40 of 120 restart, 2 seeds | Synchronized after 95, 161 and 164 s; 153, 250 and 252 s | 43, 105 and 107 s; 78, 153 and 154 s |
 | An unfinished cell waits half of the time since its awaited members last changed. | The same | 79,700; 180,200 calls | 73,600; 146,400 |
 | It waits a quarter of a lease, or until a reply, if none of those responds. | The same, 3 seeds | 70,500; 150,300; 97,900 | 60,100; 114,100; 78,000, and no later |
 | A join waits for other joiners at most 16 times as long as it would take to copy their keys, once they stop advancing. | 10 of 100, one paused, 2 seeds | Half are active after 12 s; 12 s | 10 s; 9 s |
@@ -38,7 +38,9 @@ These runs also have the other changes to membership, pruning and transport, so 
 `GOMEMLIMIT=64MiB fenwick bench events --rounds 1 --idle 30s` among 400 on 5 cores then gave 8.0 CPU-seconds and 8,550 calls for a join, 5.3 and 5,560 for an eviction, and 4.4 and 7,740 for a return.
 That misses 4 and 4,000. The return had 2,790 gossip messages, 2,320 requests for summaries and 1,670 challenges.
 
-## Why kept answers are safe
+## Why kept answers seemed safe
+
+**This argument is wrong, and they are [undone](kept-answers-hide-a-copy.md).**
 
 Rule 3 needs every nearby member as a source, and with 5% paused about half of the attempts lack one. A comparison has never had a bound on its duration, because its transfers take hours.
 A kept answer makes two attempts one such comparison, in which the requests to the other members were delayed:
@@ -65,5 +67,5 @@ The rules of the verdict are unchanged. A copy that asks 4 members ends on the s
 
 ## Tests
 
-`TestAnswersOfNearbyMembersAddUp`, `TestBlockedCellBacksOffUntilASourceIsBack` and `TestSlowRoundTripsDoNotHoldTheRingsOfACatchUp` fail without their changes. The mutations `keptanswers` disable the conditions above, except the unchanged group, lease and records.
+`TestBlockedCellBacksOffUntilASourceIsBack` and `TestSlowRoundTripsDoNotHoldTheRingsOfACatchUp` fail without their changes.
 `TestLargeNetworksGetFewSmallSteps` and `TestJoinWaitsBrieflyForASmallRemainder` state the bounds.

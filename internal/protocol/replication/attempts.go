@@ -16,10 +16,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
-// Rule 3 needs an answer from every nearby member, and some member is always paused. So the answers from outside the group are kept,
-// and the comparison that uses one counts as begun when it was requested. That equals one long comparison with delayed requests.
-// The group is asked anew each time, because pruners move records into it.
-
 // The reasons of the members that Service.ListAwaitedMembers returns.
 const (
 	reasonNoReply         = "no reply"
@@ -38,14 +34,11 @@ const maxAwaitedCount = 64
 // attempt is a comparison whose verdict was not complete.
 type attempt struct {
 	group    placement.GroupID
-	self     *identity.Member
 	leasedAt sched.Instant
 	isCopy   bool
 	// silent has the possible holders that were no sources, if the comparison has failed for that.
 	silent  []*identity.Member
 	awaited []api.BlockingMember
-	// answers has the sources outside the group, all of whose records in the cell were stored.
-	answers []sourceAnswer
 }
 
 // isCurrent reports whether a comparison of keys in localState would have the group and the lease of a.
@@ -75,13 +68,6 @@ func (t *attemptTable) replace(keys record.Range, latest *attempt) {
 	t.attempts[keys] = latest
 }
 
-// find returns the attempt of exactly keys, or nil.
-func (t *attemptTable) find(keys record.Range) *attempt {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.attempts[keys]
-}
-
 // listCurrent returns the attempts that are current in localState.
 func (t *attemptTable) listCurrent(localState *membership.LocalState) map[record.Range]*attempt {
 	t.mutex.Lock()
@@ -98,59 +84,15 @@ func (t *attemptTable) removeOutside(retained record.RangeSet) {
 	maps.DeleteFunc(t.attempts, func(keys record.Range, _ *attempt) bool { return !retained.Covers(keys) })
 }
 
-// findKeptAnswers returns those of the last attempt, unless the group, the lease or the node's record has changed.
-func (c *comparison) findKeptAnswers() []sourceAnswer {
-	last := c.service.attempts.find(c.cell.Range)
-	if last == nil || last.self != c.localState.Self || !last.isCurrent(c.localState, c.cell.Range) {
-		return nil
-	}
-	return last.answers
-}
-
-// addKeptAnswers makes a source of each asked member that has stalled since it answered an earlier attempt.
-func (c *comparison) addKeptAnswers() {
-	// A member with another record, as after an eviction, is another element of asked.
-	c.adoptAnswers(c.findKeptAnswers(), func(member *identity.Member) bool {
-		return slices.Contains(c.asked, member) && !c.isSource(member) && c.service.Client.GetHealth(member).IsStalled
-	})
-}
-
-// adoptAnswers adds the answers in kept whose members are missing, unless the node may have lost their records since. It lowers epoch to theirs.
-func (c *comparison) adoptAnswers(kept []sourceAnswer, isMissing func(*identity.Member) bool) {
-	for _, earlier := range kept {
-		if isMissing(earlier.member) && !c.localState.Ledger.IsDistrustedSince(earlier.epoch) {
-			c.answers, c.epoch = append(c.answers, earlier), min(c.epoch, earlier.epoch)
-		}
-	}
-}
-
 func (c *comparison) isSource(member *identity.Member) bool {
 	return slices.ContainsFunc(c.answers, func(result sourceAnswer) bool { return result.member == member })
 }
 
-// listKeptAnswers returns the answers that a later comparison may use. Those of earlier stay if the comparison has ended before it reached their members.
-func (c *comparison) listKeptAnswers(earlier []sourceAnswer) []sourceAnswer {
-	// The fetcher may have accepted a source without its records, and no answer from before a confirmation completes a cell.
-	if c.isCopy || !c.fetcher.hasEveryRecord() || c.localState.Unconfirmed.Overlaps(c.cell.Range) {
-		return nil
-	}
-	kept := slices.DeleteFunc(slices.Clone(c.answers), func(result sourceAnswer) bool { return c.cell.Group.Contains(result.member.Position()) })
-	for _, result := range earlier {
-		if !slices.Contains(c.asked, result.member) && c.localState.GetMember(result.member.Position()) == result.member {
-			kept = append(kept, result)
-		}
-	}
-	return kept
-}
-
-// noteAttempt records verdict for the status and for the next comparison.
+// noteAttempt records verdict for the status.
 func (c *comparison) noteAttempt(verdict voting.Verdict) {
 	var latest *attempt
 	if verdict.Outcome != voting.OutcomeComplete {
-		latest = &attempt{
-			group: c.groupID, self: c.localState.Self, leasedAt: c.localState.LeasedAt, isCopy: c.isCopy,
-			awaited: c.describeAwaited(verdict), answers: c.listKeptAnswers(c.findKeptAnswers()),
-		}
+		latest = &attempt{group: c.groupID, leasedAt: c.localState.LeasedAt, isCopy: c.isCopy, awaited: c.describeAwaited(verdict)}
 		if verdict.HasTooManySilentHolders() {
 			latest.silent = c.localState.GetMembers(verdict.Silent)
 		}
@@ -215,8 +157,10 @@ func (s *Service) ListAwaitedMembers() (awaited []api.BlockingMember) {
 // ListBlockedKeys returns the cells whose latest comparison has failed, and of whose possible holders more than quorum.MaxMissing still do not respond.
 func (s *Service) ListBlockedKeys() record.RangeSet {
 	var blocked []record.Range
-	for keys, last := range s.comparisons.attempts.listCurrent(s.config.Membership.GetLocalState()) {
-		if len(last.silent)-s.config.Client.CountResponsive(last.silent) > quorum.MaxMissing {
+	current := s.comparisons.attempts.listCurrent(s.config.Membership.GetLocalState())
+	// CountResponsive can send pings, whose order must not depend on that of the map.
+	for _, keys := range slices.SortedFunc(maps.Keys(current), func(a, b record.Range) int { return a.First.Compare(b.First) }) {
+		if last := current[keys]; len(last.silent)-s.config.Client.CountResponsive(last.silent) > quorum.MaxMissing {
 			blocked = append(blocked, keys)
 		}
 	}

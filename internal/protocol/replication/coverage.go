@@ -45,7 +45,7 @@ func (c *comparison) consultCheckpoints() voting.Verdict {
 	c.askForCheckpoints(verdict.Evicted)
 	c.findDistant(memberview.UnlimitedRadius)
 	if verdict = c.evaluate(); verdict.Outcome != voting.OutcomeComplete && len(c.claims) > 0 && c.fetcher.hasEveryRecord() {
-		c.service.Checkpoints.InheritCoverage(c.cell.Range, c.epoch, c.buildSurvey().IsCovered)
+		c.service.Checkpoints.InheritCoverage(c.cell.Range, c.localState.Ledger.GetEpoch(), c.buildSurvey().IsCovered)
 	}
 	return verdict
 }

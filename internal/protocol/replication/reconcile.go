@@ -26,10 +26,8 @@ type comparison struct {
 	service *comparisonService
 	// localState is from before the first request.
 	localState *membership.LocalState
-	// epoch is from before the request of every answer, which includes the kept ones of earlier attempts.
-	epoch   voting.Epoch
-	cell    placement.Cell
-	groupID placement.GroupID
+	cell       placement.Cell
+	groupID    placement.GroupID
 	// matchedView is the latest view in which cell was found to have its group.
 	matchedView *membership.View
 	// isCopy ends the comparison as soon as it is complete. The node compares with every member after it has taken the cell over.
@@ -65,8 +63,6 @@ type comparison struct {
 type sourceAnswer struct {
 	member *identity.Member
 	answer *wire.SummaryAnswer
-	// epoch is from before the request.
-	epoch voting.Epoch
 }
 
 func (a sourceAnswer) omitsEvictions() bool { return a.answer.Report.Nearby.IsOmitted }
@@ -78,7 +74,7 @@ func (s *comparisonService) newComparison(cell placement.Cell, class transport.C
 	if _, isSameGroup := localState.MatchGroup(cell.Range, groupID); !isSameGroup || !localState.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &comparison{service: s, localState: localState, epoch: localState.Ledger.GetEpoch(), cell: cell, groupID: groupID, matchedView: localState.View, ownReport: report}
+	c := &comparison{service: s, localState: localState, cell: cell, groupID: groupID, matchedView: localState.View, ownReport: report}
 	c.denied, c.unreadable = map[*identity.Member][]record.Key{}, map[*identity.Member][]record.Key{}
 	c.fetcher = s.intake.newFetcher(class, cell.Range, c.listUnasked(localState.GetMembers(cell.Group)))
 	return c
@@ -185,7 +181,7 @@ func (c *comparison) askForOmittedEvictions() {
 		}
 		c.service.summaries.RequestImmediately(earlier.member, query, results.Push)
 		result, _ := results.Pop(sched.Forever)
-		replacement := sourceAnswer{earlier.member, result.Answer, earlier.epoch}
+		replacement := sourceAnswer{earlier.member, result.Answer}
 		if !c.trySource(replacement) {
 			break
 		}
@@ -257,7 +253,7 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 			c.fetcher.observeReply(result.Reply)
 		}
 		probeGroup(result.Answer)
-		results.Push(sourceAnswer{result.Reply.Peer, result.Answer, c.localState.Ledger.GetEpoch()})
+		results.Push(sourceAnswer{result.Reply.Peer, result.Answer})
 	}
 	var pending []*identity.Member
 	sendQueries := func(candidates []*identity.Member) {
@@ -311,9 +307,6 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 		} else if addSource(result) && !c.hasAskedNearby && outcome != voting.OutcomeComplete { // The nearby members matter only all together.
 			outcome = c.evaluateOutcome()
 		}
-	}
-	if len(c.answers) < len(c.asked) && c.hasAskedNearby && c.evaluateOutcome() != voting.OutcomeComplete {
-		c.addKeptAnswers()
 	}
 	if c.isNearbyCovered() && c.evaluateOutcome() != voting.OutcomeComplete {
 		c.askForOmittedEvictions()
@@ -413,7 +406,7 @@ func (s *comparisonService) hasRecords(keys []record.Key) bool {
 // applyVerdict publishes the result of the comparison.
 func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	s, keys := c.service, c.cell.Range
-	finished := voting.Comparison{Keys: keys, Epoch: c.epoch, Outcome: verdict.Outcome}
+	finished := voting.Comparison{Keys: keys, Epoch: c.localState.Ledger.GetEpoch(), Outcome: verdict.Outcome}
 	finished.IsActive = c.localState.Self.GetState() == identity.StateActive
 	finished.IsFirstTenure = verdict.RulesOutFormerHolder(c.localState.Self.Position())
 	finished.LacksOnlySpace = verdict.Outcome == voting.OutcomeComplete && c.fetcher.isFull

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // runLongLeaseScript runs script among 24 members with a departure timeout of 100 s.
@@ -33,8 +36,9 @@ func (f *guardFixture) requireAwaited(viewer, awaited *member, reason string) {
 }
 
 // After a crash of the whole group only rule 3 can complete its cell, and two nearby members are never running at the same time.
-func TestAnswersOfNearbyMembersAddUp(t *testing.T) {
+func TestKnownBugAnswersOfNearbyMembersDoNotAddUp(t *testing.T) {
 	t.Parallel()
+	var symptom error
 	runLongLeaseScript(t, func(f *guardFixture) {
 		unwritten, entry, first, second := f.createRecordInGroup().Key, f.getFarthest(), f.nearest[groupSize+2], f.nearest[groupSize+3]
 		resumeFirst := f.pauseNode(first)
@@ -42,12 +46,18 @@ func TestAnswersOfNearbyMembersAddUp(t *testing.T) {
 		f.sleep(15 * time.Second)
 		f.requireRead("before the first member has answered", entry, unwritten, api.ErrUnavailable)
 		f.requireAwaited(f.nearest[0], first, "no reply")
-		f.pauseNode(second)
+		resumeSecond := f.pauseNode(second)
 		f.refuseSummariesBriefly()
 		resumeFirst()
 		f.sleep(15 * time.Second)
-		f.requireRead("after both have answered", entry, unwritten, api.ErrNotFound)
+		if err := f.readThrough(entry, unwritten); !errors.Is(err, api.ErrNotFound) {
+			symptom = fmt.Errorf("the read after both members have answered returned %w, expected %w", err, api.ErrNotFound)
+		}
+		resumeSecond()
+		f.sleep(15 * time.Second)
+		f.requireRead("while both run", entry, unwritten, api.ErrNotFound)
 	})
+	knownbug.Expect(t, "K134", symptom)
 }
 
 // refuseSummariesBriefly makes the comparisons of 10 s fail before they reach the nearby members.
