@@ -11,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // runLongLeaseScript runs script among 24 members with a departure timeout of 100 s.
@@ -38,8 +37,7 @@ func (f *guardFixture) requireAwaited(viewer, awaited *member, reason string) {
 // After a crash of the whole group only rule 3 can complete its cell, and two nearby members are never running at the same time.
 func TestKnownBugAnswersOfNearbyMembersDoNotAddUp(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	runLongLeaseScript(t, func(f *guardFixture) {
+	runKnownBugScript(t, "K134", 24, 10*time.Minute, func(f *guardFixture) (symptom error) {
 		unwritten, entry, first, second := f.createRecordInGroup().Key, f.getFarthest(), f.nearest[groupSize+2], f.nearest[groupSize+3]
 		resumeFirst := f.pauseNode(first)
 		f.crashAndRestart(f.getGroup())
@@ -56,8 +54,8 @@ func TestKnownBugAnswersOfNearbyMembersDoNotAddUp(t *testing.T) {
 		resumeSecond()
 		f.sleep(15 * time.Second)
 		f.requireRead("while both run", entry, unwritten, api.ErrNotFound)
+		return symptom
 	})
-	knownbug.Expect(t, "K134", symptom)
 }
 
 // refuseSummariesBriefly makes the comparisons of 10 s fail before they reach the nearby members.
