@@ -158,8 +158,7 @@ func (s *Service) ListAwaitedMembers() (awaited []api.BlockingMember) {
 func (s *Service) ListBlockedKeys() record.RangeSet {
 	var blocked []record.Range
 	current := s.comparisons.attempts.listCurrent(s.config.Membership.GetLocalState())
-	// CountResponsive can send pings, whose order must not depend on that of the map.
-	for _, keys := range slices.SortedFunc(maps.Keys(current), func(a, b record.Range) int { return a.First.Compare(b.First) }) {
+	for _, keys := range listSortedRanges(current) {
 		if last := current[keys]; len(last.silent)-s.config.Client.CountResponsive(last.silent) > quorum.MaxMissing {
 			blocked = append(blocked, keys)
 		}

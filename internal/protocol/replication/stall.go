@@ -135,7 +135,8 @@ func (s *stallTracker) listStalled(localState *membership.LocalState, now sched.
 	defer s.mutex.Unlock()
 	hasChanged := func(awaited awaitedMember) bool { return awaited != s.describeAwaited(awaited.position) }
 	var cells []record.Range
-	for keys, last := range s.cells {
+	for _, keys := range listSortedRanges(s.cells) {
+		last := s.cells[keys]
 		if now >= last.retryAt || last.leasedAt != localState.LeasedAt || !last.isFailed && !localState.Ledger.GetState(keys).IsCompared() {
 			continue
 		}
@@ -149,6 +150,12 @@ func (s *stallTracker) listStalled(localState *membership.LocalState, now sched.
 		}
 	}
 	return stalled.Add(cells...), checkAt
+}
+
+// listSortedRanges returns the keys of byRange in ascending order, for a loop that checks the health of peers.
+// That can send pings, whose order must not depend on that of the map.
+func listSortedRanges[Value any](byRange map[record.Range]Value) []record.Range {
+	return slices.SortedFunc(maps.Keys(byRange), func(a, b record.Range) int { return cmp.Or(a.First.Compare(b.First), a.Last.Compare(b.Last)) })
 }
 
 // resumeCells ends the backoff of the cells that overlap keys.
