@@ -265,11 +265,6 @@ func newRevokeCommand() *cobra.Command {
 		if slices.ContainsFunc(revocations, func(revocation identity.Member) bool { return revocation.IsPendingRevocation() }) {
 			command.PrintErrln("The members' disks count as copies until they have handed their records over. If they are lost or stolen, repeat the command with --accept-loss.")
 		}
-		lostNotaries := issuer.ListLostNotaries(revocations)
-		for _, lost := range lostNotaries {
-			command.PrintErrf("The recovery has listed notary %[1]s, so the receipts that it has countersigned stay notarized. "+
-				"If its key may be misused, run \"fenwick network delegate --role notary --revoke %[1]s\".\n", lost.Subject)
-		}
 		if !gateway.isSet() {
 			command.PrintErrln("The revocations are only in the network file. Repeat the command with --gateway to tell the running network.")
 			return nil
@@ -289,7 +284,7 @@ func newRevokeCommand() *cobra.Command {
 		if statement != nil {
 			statements = append(statements, *statement)
 		}
-		for _, next := range append(statements, lostNotaries...) {
+		for _, next := range statements {
 			if err := gateway.publishStatement(command, next); err != nil {
 				return err
 			}

@@ -133,6 +133,10 @@ func newDelegateCommand() *cobra.Command {
 		if (flags.Changed("expires-in") || flags.Changed("max-admissions")) && (*isRevocation || request.Role != identity.RoleRegistrar) {
 			return errors.New("--expires-in and --max-admissions apply only to a new delegation with --role registrar")
 		}
+		if *isRevocation && request.Role == identity.RoleRegistrar && !gateway.isSet() {
+			return errors.New("--revoke with --role registrar requires --gateway: a directory from a backup may lack a voiding of the registrar's certificates, " +
+				"which a later revocation would undo; without a gateway, use \"fenwick revoke --admitted-by\" with --except")
+		}
 		issuer, err := openSyncedAuthority(command, *directory, gateway)
 		if err != nil {
 			return err

@@ -15,3 +15,5 @@
   That adds about 20 bytes to a report, and shows members which others share a filesystem. A single node cannot tell, so only the survey's summary says so. Subvolumes, datasets, macOS and nodes of aa26e3ce still count separately, and project quotas on one device count as one.
 - **Not built.** `join` does not refuse a capacity above the free space: other data on the disk may be about to be removed, and scripts that do so work today. `capacity_bytes` of a node remains its quota.
 - **Tests.** `TestDomainLossCountsMembersThatRefuseWrites`, `TestCapacityBeyondTheFilesystemIsMeasured`, `TestSmallSideSuspectsItsOwnConnection`, `TestFullNeighborsAreNoLostCopies`, `TestEvaluate`.
+
+A model that did not write the fix found that `TestMemberCannotFillTheDisks` took the lacking room from the product's own capacity, so an error there cancelled out. It now takes it from `statfs`. `TestNetworkStatusCountsASharedFilesystemOnce` covers the daemon's filesystem ID and the survey on real processes.

@@ -1,9 +1,11 @@
-# A restored authority could undo the voiding of a registrar's certificates
+# A restored authority could undo the voiding of a registrar's certificates (partly open)
 
 - **Found by** a model that did not write the code, by reading. A unit test repeats it.
 - **Symptom.** `network delegate --revoke` without a gateway, from a directory that lacked the voiding, signed a later statement without a body. Once that spread, the thief's certificates were valid again.
-- **Cause.** The two are one kind of statement, and only the time ordered them.
-- **Fix.** A voiding outranks every plain revocation, on nodes and in the authority's own file. The order stays total, so merging stays commutative.
+- **Cause.** The two are one kind of statement, and only the time orders them.
+- **Fix.** For a registrar, the command requires `--gateway`. It imports the gateway's statements first, and then signs nothing if one revokes that registrar.
+- **Cost.** An offline authority can end a registrar's role only by `revoke --admitted-by` with `--except`.
+- **Tried and undone.** In 4311b37c a voiding outranked every plain revocation. Nodes of aa26e3ce kept the old order, so another model split the tables of a mixed network: 12 members against 15, and 72 of 200 writes failed with no node down. That order must start at a feature level.
 - **Rejected.** Sequences in separate ranges: nodes of aa26e3ce read the sequence as the time from which the registrar's snapshots stop counting.
-- **Limit.** A node of aa26e3ce still prefers the later statement, and then fetches the voiding after each heartbeat to an upgraded one. Repeating `revoke --admitted-by` ends that.
-- **Test.** `TestRestoredAuthorityUndoesNoVoiding`, with a mutation.
+- **Open.** The voiding is still undone if the gateway lacks it too, or if the authority runs aa26e3ce offline. All nodes then agree, and repeating `revoke --admitted-by` restores it.
+- **Tests.** `TestRestoredAuthorityUndoesNoVoiding` and `TestRegistrarRevocationsAreOrderedBySequence`. `TestKnownBugUninformedAuthorityUndoesAVoiding` is expected to fail.

@@ -1,10 +1,13 @@
-# A recovery ended the notarization of old receipts
+# A recovery ends the notarization of old receipts (open)
 
 - **Found by** a model that did not write the code, by reading. A unit test repeats it.
-- **Symptom.** After the documented recovery, every receipt whose notaries had all departed was "not notarized" under the current network file. Its date cannot be obtained again.
-- **Cause.** A recovery needs `revoke --accept-loss` for every former member, and any revocation of a notary ended its countersignatures.
-- **Fix.** If the last recovery has listed an unrevoked notary, that command first signs a statement of kind 6, and says so. The notary then counts exactly as before the recovery, until its role is revoked or its key declared stolen.
+- **Symptom.** After the documented recovery, every receipt whose notaries have all departed is "not notarized" under the current network file. Its date cannot be obtained again.
+- **Cause.** A recovery needs `revoke --accept-loss` for every former member, and any revocation of a notary ends its countersignatures.
+- **Tried and undone.** In 4311b37c that command signed a statement of kind 6 for each unrevoked notary that the last recovery had listed, which then kept counting. Another model found two faults on real processes:
+  - "Unrevoked" meant "in this directory". An authority from a backup signed kind 6 for notaries that it had revoked earlier, even as stolen, and receipts that only those had countersigned verified again.
+  - The revocation was imported and delivered without its kind 6, so a restore or an invited node's file still ended the notarization.
+
+  A forged receipt that verifies is worse than a valid one that needs renewing. No release has kind 6, and nodes ignore one that exists.
 - **Rejected.** Letting every notary with a lost disk count: a notary that was revoked for lying would count again after `--accept-loss`, and so would each that a release up to a6acd1e has revoked.
-- **Limit.** Audits still ignore such a notary's logs, so deletions that only it has confirmed become unverified. That is no wrong verdict, and those logs expire within 90 days.
-- **Cost.** One statement for each such notary. Older nodes relay it as an unknown kind.
-- **Test.** `TestRecoveryKeepsTheCountersignaturesOfLostNotaries`, with four mutations.
+- **Left to try.** An explicit flag for each notary, carried in the revocation itself, and a kind 4 with every other revocation of a notary. That changes the revocation's format, and cannot recall a revocation that the directory and all tables have lost.
+- **Tests.** `TestKnownBugRecoveryEndsNotarization` is expected to fail. `TestRestoredAuthorityRevivesNoRevokedNotary` fails with kind 6.

@@ -226,3 +226,8 @@ Models that did not write the changes judged them.
 | The two tests of a fetch without a lease expect a missing notary too | Accepted; they no longer show an exit status of 0 |
 | Three re-pointed mutations of the search and the tombstones, and the tests that went with the hedge of batch reads | Not judged. `TestTruncatedSearchCompletesNoCell` now detects the removal of `IsTruncated` alone. |
 | Three mutations (emptied founders, padding of small outputs, obsolete tombstones) survived, because a later rule guards the same case. Each now removes both guards. | Not judged. **Weaker:** no mutation shows the older guard alone. |
+
+## Restored after a review
+
+- `TestFindChangedRings` makes 0 to 11 changes again, as `TestFindChangedKeys` did. Its function returns whole rings, so `TestChangeHasExactlyTheChangedKeys` checks the exact keys where a view's change computes them, against each member's responsibility.
+- P7's deadline for an eviction is 30 scaled minutes again, without an extension. The checker still does not judge it while 4 of the panel do not vote, which is the open bug of `TestKnownBugStoppedPanelMembersDelayAnEviction`.

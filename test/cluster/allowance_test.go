@@ -59,14 +59,14 @@ func TestMemberCannotFillTheDisks(t *testing.T) {
 	waitForPlacement(t, listKeys(records[:allowedCount]), nodes)
 	writeRecords(t, limited, records[:allowedCount]) // They are not new.
 	writeRecords(t, nodes[0], records[allowedCount:])
-	status := cluster.fetchNetworkStatus()
-	uploads := status.Uploads
+	uploads := cluster.fetchNetworkStatus().Uploads
 	expected := api.Uploader{Position: limited.Position, UploadedBytes: allowedCount * recordSize, AllowanceBytes: allowedCount * recordSize}
 	if len(uploads.TopUploaders) != 2 || uploads.TopUploaders[0] != expected {
 		t.Fatalf("top uploaders are %+v, expected %+v and one more", uploads.TopUploaders, expected)
 	}
 	// 9 GiB last for 230 days of 42 MB, and each takes 2 hours. The nodes' common filesystem may have less room.
-	lackingDayCount := (9<<30 - status.CapacityBytes) / 42_000_000
+	_, freeBytes := readFilesystemSpace(t, cluster.directory)
+	lackingDayCount := max(9<<30-freeBytes, 0) / 42_000_000
 	if dayCount := *uploads.FullInSeconds/(2*3600) + lackingDayCount; dayCount < 220 || dayCount > 230 {
 		t.Errorf("the archive is full in %d scaled days, expected 220 to 230", dayCount)
 	}

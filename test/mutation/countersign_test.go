@@ -9,7 +9,7 @@ func init() {
 		{"a notary signs without a lease", detectInNotary, []edit{{notary, "case !localState.HasLease(", "case false && !localState.HasLease("}}},
 		{"a receipt needs no notary", detectInVerifier, []edit{{file, "item.NotaryCount == 0", "item.NotaryCount < 0"}}},
 		{"any member is a notary", detectInVerifier, []edit{{verifier, " && slices.Contains(v.notaries, next.Notary)", ""}}},
-		{"a revoked notary counts", detectInVerifier, []edit{{"core/identity/notaries.go", "return revocation.Certificate.PublicKey == key && (", "return false && ("}}},
+		{"a revoked notary counts", detectInVerifier, []edit{{"core/identity/notaries.go", "return IsNotaryRevoked(network, key)", "return false"}}},
 		{"a signer outside the group replaces a stolen key", detectInVerifier, []edit{{verifier, "uint8(next.GroupSigners&counted)", "uint8(next.GroupSigners)"}}},
 		{"the holders date a notarized receipt", detectInVerifier, []edit{{verifier, "max(verdict.SavedBy.Unix(),", "min(verdict.SavedBy.Unix(),"}}},
 		{"a countersignature is not verified", detectInVerifier, []edit{{verifier, "if !claim.Verify(", "if false && !claim.Verify("}}},

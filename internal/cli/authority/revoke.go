@@ -62,9 +62,6 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations), a.checkFinishedLeaves(revocations)); err != nil {
 		return nil, err
 	}
-	if err := a.saveLostNotaries(revocations); err != nil {
-		return nil, err
-	}
 	if err := a.saveRevocations(revocations); err != nil {
 		return nil, err
 	}

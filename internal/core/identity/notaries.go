@@ -27,14 +27,7 @@ func IsNotaryRevoked(network *Network, key PublicKey) bool {
 		NewStatementSet(network.Statements).IsDelegationRevoked(RoleNotary, key)
 }
 
-// ListCountersigners returns the notaries whose countersignatures count under the network file. A revocation of a notary's
-// certificate excludes it, unless that declares only a lost disk and a KindLostNotary statement names the notary.
+// ListCountersigners returns the notaries whose countersignatures count under the network file.
 func ListCountersigners(network *Network) []PublicKey {
-	statements := NewStatementSet(network.Statements)
-	return slices.DeleteFunc(ListNotaries(network, statements), func(key PublicKey) bool {
-		isLostNotary := statements.Find(KindLostNotary, key) != nil
-		return slices.ContainsFunc(network.Revocations, func(revocation Member) bool {
-			return revocation.Certificate.PublicKey == key && (!isLostNotary || revocation.GetRevocationKind() != RevocationLost)
-		})
-	})
+	return slices.DeleteFunc(ListNotaries(network, NewStatementSet(network.Statements)), func(key PublicKey) bool { return IsNotaryRevoked(network, key) })
 }

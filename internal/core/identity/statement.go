@@ -35,8 +35,6 @@ const (
 	// KindNotaryRevocation and KindRegistrarRevocation end that role of their subject permanently.
 	KindNotaryRevocation
 	KindRegistrarRevocation
-	// KindLostNotary states that a RevocationLost of its subject leaves that notary's countersignatures valid.
-	KindLostNotary
 
 	// FirstDelegatedKind and the kinds above it may also be signed by a registrar, with its own key as the subject.
 	FirstDelegatedKind StatementKind = 128
@@ -59,7 +57,7 @@ type Statement struct {
 	_       struct{}      `cbor:",toarray"`
 	Kind    StatementKind `json:"kind"`
 	Subject PublicKey     `json:"subject,omitzero"`
-	// Sequence orders the statements of one kind and subject. The highest supersedes the others, unless only those void certificates.
+	// Sequence orders the statements of one kind and subject. The highest supersedes the others.
 	Sequence  uint64        `json:"sequence"`
 	Body      StatementBody `json:"body,omitempty"`
 	Signature Signature     `json:"signature"`
@@ -107,11 +105,7 @@ func compareTopics(a, b *Statement) int {
 }
 
 // compareVersions orders two statements of one kind and subject. The greater one supersedes the other.
-// A voiding outranks every plain revocation of its registrar, which an authority may sign later from an old backup.
 func compareVersions(a, b *Statement) int {
-	if a.isVoiding() != b.isVoiding() {
-		return cmp.Compare(len(a.Body), len(b.Body))
-	}
 	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), bytes.Compare(a.Signature[:], b.Signature[:]))
 }
 

@@ -27,9 +27,6 @@ func EncodeKeptCertificates(kept []Certificate) []byte {
 	return append([]byte{1}, slices.Concat(fingerprints...)...)
 }
 
-// isVoiding reports whether s revokes a registrar together with the certificates that its body does not keep.
-func (s *Statement) isVoiding() bool { return s.Kind == KindRegistrarRevocation && len(s.Body) > 0 }
-
 // IsCertificateVoid reports whether the revocation of its registrar covers the verified certificate.
 func (s *StatementSet) IsCertificateVoid(certificate Certificate) bool {
 	fields, _ := certificate.Terms.Parse()
@@ -37,7 +34,7 @@ func (s *StatementSet) IsCertificateVoid(certificate Certificate) bool {
 		return false
 	}
 	revocation := s.Find(KindRegistrarRevocation, fields.Delegation.PublicKey)
-	if revocation == nil || !revocation.isVoiding() {
+	if revocation == nil || len(revocation.Body) == 0 {
 		return false
 	}
 	fingerprint, kept := certificate.computeFingerprint(), revocation.Body[1:]

@@ -39,7 +39,7 @@ func TestFindChangedRings(t *testing.T) {
 			return []Holder{holder}
 		}
 		var before, after []Holder
-		changedCount := random.IntN(4)
+		changedCount := random.IntN(12)
 		for rank, index := range random.Perm(len(holders)) {
 			variant := drawVariant(holders[index])
 			before = append(before, variant...)

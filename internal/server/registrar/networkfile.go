@@ -24,8 +24,7 @@ func formatNetworkFile(network identity.Network, table []*identity.Member, state
 	network.Revocations = slices.DeleteFunc(mergeRevocations(network.Revocations, table), func(revocation identity.Member) bool {
 		return !isFounderOrNotary[revocation.Certificate.PublicKey] && !revocation.GetRevocationKind().IsStolen()
 	})
-	notaryStatements := slices.Concat(
-		statements.List(identity.KindNotary), statements.List(identity.KindNotaryRevocation), statements.List(identity.KindLostNotary))
+	notaryStatements := slices.Concat(statements.List(identity.KindNotary), statements.List(identity.KindNotaryRevocation))
 	if network.Statements = slices.Concat(notaryStatements, statements.List(identity.KindRegistrarRevocation)); len(network.Statements) > 0 {
 		network.Version = identity.CurrentNetworkVersion
 	}
