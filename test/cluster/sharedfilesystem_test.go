@@ -17,8 +17,8 @@ func readFilesystemSpace(t *testing.T, directory string) (totalBytes, freeBytes 
 	return int64(status.Blocks * uint64(status.Bsize)), int64(status.Bavail * uint64(status.Bsize))
 }
 
+// It is not parallel, because its nodes preallocate 448 MiB, which changes the free space that other tests measure.
 func TestNetworkStatusCountsASharedFilesystemOnce(t *testing.T) {
-	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux identifies a filesystem across processes")
 	}
