@@ -65,7 +65,7 @@ The parts by themselves, in single runs in which 20 evicted nodes return on one 
 | With challenges and queries also waiting in their outbox (dropped) | 1.0 | 35 | 67,000; 20,000 |
 
 The window alone lowered the median of reads through the returners from between 280 and 530 ms to between 65 and 210 ms. **Their first 4 s remain slow**, with reads of up to 3.9 s:
-the 20 processes start and dial their neighbors then, which does not yield because their leases wait for it. Gossip offers and the computation of views and checkpoints do not yield either.
+the 20 processes start and dial their neighbors then, which did not yield then ([the later fix](k131-dials-of-a-starting-node.md)). Gossip offers and the computation of views and checkpoints do not yield either.
 
 ## Options that failed
 

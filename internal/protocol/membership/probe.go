@@ -6,8 +6,10 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
@@ -111,10 +113,21 @@ func (p *memberProber) listEvictedSuccessors() (evicted []*identity.Member) {
 }
 
 // DialNeighbors connects a node that has held a lease before to its panel and its groups. It never blocks, and may precede Start,
-// so that the handshakes overlap the recovery of the store.
+// so that the handshakes overlap the recovery of the store. The lease needs only the panel, so the other dials yield the processor.
 func (p *memberProber) DialNeighbors() {
-	if view := p.publisher.GetLocalState().View; p.leases.hasLeaseBasis() {
-		targets := memberview.AppendDistinct(view.ListPanel(p.position), view.ListRingNeighbors(view.Self, quorum.GroupSize)...)
-		p.sendToAll(p.client.NewFanout(transport.ClassControl, controlTimeout), targets, wire.MethodPing.NewRequest())
+	if !p.leases.hasLeaseBasis() {
+		return
 	}
+	view, request := p.publisher.GetLocalState().View, wire.MethodPing.NewRequest()
+	panel := view.ListPanel(p.position)
+	p.sendToAll(p.client.NewFanout(transport.ClassControl, controlTimeout), panel, request)
+	p.runtime.Go(func() {
+		for _, member := range memberview.AppendDistinct(slices.Clone(panel), view.ListRingNeighbors(view.Self, quorum.GroupSize)...)[len(panel):] {
+			sched.Sleep(p.runtime, sendInterval)
+			p.client.Yield(member, qos.MaxStartWait)
+			if current := p.publisher.GetLocalState().GetMember(member.Position()); current != nil { // Its addresses may have changed meanwhile.
+				p.client.Send(current, transport.ClassControl, request, controlTimeout, func(rpc.Reply) {})
+			}
+		}
+	})
 }

@@ -143,6 +143,8 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the membership: %w", err)
 	}
+	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
+	n.client.SetGovernor(governor)
 	n.membership.DialNeighbors()
 	if n.log, err = prunelog.Open(runtime, fs, n.account, config.Network.Authority, config.Key, config.Certificate); err != nil {
 		return nil, fmt.Errorf("open the prune log: %w", err)
@@ -159,8 +161,6 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	runtime.Go(func() {
 		logger.Error("the disk has failed, so the node does not vote until it restarts", "error", fs.WaitForFailure())
 	})
-	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
-	n.client.SetGovernor(governor)
 	n.store.SetThrottle(func(bytes int, isCompaction bool) {
 		class := qos.ClassMaintenance
 		if isCompaction {
