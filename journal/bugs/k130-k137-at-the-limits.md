@@ -1,7 +1,7 @@
-# K130 to K134 and K137: open bugs at the limits
+# K130 to K134 and K137: bugs at the limits
 
 **Found by** a model that did not write the code, which traced the [run on 1,000 nodes](../decisions/full-size-baseline.md) on one machine.
-They are left to the work on speed, and no fix is attempted here. Each test runs in virtual time, in under a second, and is expected to fail.
+The [runs after the fixes](../decisions/full-size-speed.md) show their sum.
 
 ## K130: a lagging node receives each member record many times
 
@@ -22,7 +22,7 @@ See [k133-failed-audits.md](k133-failed-audits.md).
 
 ## K134: an activation needs all its answers in one round
 
-Fixed for [confirmations](lost-members-stay-active.md), and for [pings, steps and evictions](k134-activations-and-evictions.md).
+Fixed for [confirmations](lost-members-stay-active.md), and for [pings, steps and evictions](k134-activations-and-evictions.md). Open for [rule 3](kept-answers-hide-a-copy.md).
 
 ## K137: false alarms
 
