@@ -46,9 +46,9 @@ func pruneRecords(t *testing.T, s *Store, records []record.Record) (removedBytes
 	return storedBytes - s.GetStats().RecordBytes
 }
 
-// measureFreeBytes returns the free space of volume, including that which the ballast holds.
-func measureFreeBytes(t *testing.T, volume *vfstest.Volume) int64 {
-	freeBytes := volume.GetFreeBytes()
+// measureFreeBytes returns the result of getFreeBytes, with the space that the ballast on volume holds.
+func measureFreeBytes(t *testing.T, volume *vfstest.Volume, getFreeBytes func() int64) int64 {
+	freeBytes := getFreeBytes()
 	paths, err := filepath.Glob(filepath.Join(volume.Path, "data", "reserve*"))
 	requireNoError(t, err)
 	for _, path := range paths {
@@ -95,19 +95,29 @@ func checkFreedSpace(t *testing.T, options Options) {
 			s, records := fillVolume(t, volume, options)
 			testCase.exhaust(volume)
 			requireNoError(t, s.disk.fs.SyncFreedSpace())
-			freeBytes, usedBytes := measureFreeBytes(t, volume), s.account.GetUsedBytes()
+			getFreeBytes := volume.GetFreeBytes
+			if testCase.resource == "metadata" { // The store releases and restores a part of the ballast, which changes the metadata by megabytes.
+				getFreeBytes = volume.GetFreeDataBytes
+			}
+			freeBytes, usedBytes := measureFreeBytes(t, volume, getFreeBytes), s.account.GetUsedBytes()
 
 			removedBytes := pruneRecords(t, s, records[:len(records)/3])
 			time.Sleep(50 * time.Millisecond) // XFS frees an unlinked file in a background worker.
 
 			const toleranceBytes = 1 << 20 // the log file, partial blocks and metadata
-			freedBytes, reportedBytes := measureFreeBytes(t, volume)-freeBytes, usedBytes-s.account.GetUsedBytes()
+			freedBytes, reportedBytes := measureFreeBytes(t, volume, getFreeBytes)-freeBytes, usedBytes-s.account.GetUsedBytes()
 			if freedBytes < max(removedBytes, reportedBytes)-toleranceBytes {
 				t.Errorf("statvfs got %d bytes back, expected the %d removed and the %d reported", freedBytes, removedBytes, reportedBytes)
 			}
 			requireRecords(t, s, records[len(records)/3:])
 			if testCase.resource == "blocks" {
-				requireNoError(t, s.Put(quota.PriorityClient, makeRecords(4, record.MaxSize)))
+				// A client is refused while background work uses or restores the ballast.
+				var err error
+				waitUntil(t, func() bool {
+					err = s.Put(quota.PriorityClient, makeRecords(4, record.MaxSize))
+					return !errors.Is(err, quota.ErrFull)
+				})
+				requireNoError(t, err)
 			}
 		})
 	}

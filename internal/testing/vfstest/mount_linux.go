@@ -83,6 +83,18 @@ func (v *Volume) GetFreeBytes() int64 {
 	return int64(status.Bfree) * status.Bsize
 }
 
+// GetFreeDataBytes returns the size of a btrfs less its used data blocks. It ignores the metadata.
+func (v *Volume) GetFreeDataBytes() int64 {
+	var status unix.Statfs_t
+	v.requireNoError(unix.Statfs(v.Path, &status))
+	output, err := exec.Command("btrfs", "filesystem", "df", "--raw", v.Path).Output()
+	v.requireNoError(err)
+	var totalBytes, usedBytes int64
+	_, err = fmt.Sscanf(string(output), "Data, single: total=%d, used=%d", &totalBytes, &usedBytes)
+	v.requireNoError(err)
+	return int64(status.Blocks)*status.Bsize - usedBytes
+}
+
 // ExhaustBlocks allocates every free data block.
 func (v *Volume) ExhaustBlocks() {
 	for size := int64(16 << 20); size >= vfs.BlockSize; size /= 16 {
