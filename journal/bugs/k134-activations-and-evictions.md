@@ -7,7 +7,7 @@
 
 | Cause | Fix | Test |
 | --- | --- | --- |
-| Each round of pings discarded the earlier answers. | An answer counts for a departure timeout, if 2/3 of the now silent member's panel could evict it without any newcomer. | `TestPingsOfSeveralRoundsAddUp`, `TestEarlierAnswerLeavesASilentSubjectEvictable` |
+| Each round of pings discarded the earlier answers. | An answer counts for a departure timeout, if 13 of the now silent member's panel could evict it without any newcomer. | `TestPingsOfSeveralRoundsAddUp`, `TestEarlierAnswerLeavesASilentSubjectEvictable` |
 | A silent displaced member always blocked, because it might never dial the active node. | Nearly all are the newcomer's neighbors, which send it heartbeats. They count like subjects. A member that has dialed a joiner also dials it once it is active. | `TestSilentNeighborDelaysOnlyTheConfirmation`, `TestUndialableMemberDialsAJoinerThatActivatedDuringItsSilence` |
 | A failed round was repeated at each change of the local state, and polled one panel after another. | Rounds back off to 1 s. Panels are polled together, and after a refusal once in each heartbeat interval. | `TestFailedActivationIsRepeatedAtABoundedRate` |
 | The replies to a step were discarded at each retry, and a new step waited for the retry of the last. | They are kept, as those to an activation. A new record starts a round at once. | `TestConfirmationsOfAStepAddUp` |
@@ -24,6 +24,10 @@ A kept reply to a step says that the record is saved, which stays true, and it e
 | All but the rule on neighbors | 4; 41; 50 | 27; 59; 78 | 12,000; 840 |
 
 The pauses differ between builds, and decide most of these times. The rule on neighbors showed no gain in such a run. So it was measured on 450 first attempts of 25 joiners among 225 members, with equal pauses: 381 succeeded without it, and 411 with it.
+
+**A regression, found by a model that did not write the change.** For a member with an earlier answer, 11 signers were first enough. Among 206 members, 5 newcomers then activated beside a destroyed member, one more of its panel was lost, and it was never evicted: that one's successor is no witness, so 13 votes were needed.
+Every silent member now needs 13 possible signers, as in the release. The gains above were measured with 11.
+With 6 of 40 members silent at every attempt, a newcomer therefore still waits (`TestKnownBugSilentPanelsDelayAnActivation`). `TestPingsOfSeveralRoundsAddUp` runs the same script among 120.
 
 **What remains.** Pruning waits for neither of these, because it depends only on the reach.
 

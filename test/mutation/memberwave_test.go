@@ -18,7 +18,7 @@ func init() {
 		}},
 		{"earlier answers are discarded", detectBy("TestPingsOfSeveralRoundsAddUp"), []edit{{directory + "silentsubject.go", "return found && ", "return false && found && "}}},
 		{"an earlier answer never expires", earlier, []edit{{directory + "silentsubject.go", " < a.network.DepartureTimeout()", " >= 0"}}},
-		{"an earlier answer needs no signers", earlier, []edit{{directory + "silentsubject.go", " && memberview.IsEvictionQuorum(signerCount, panelSize)", ""}}},
+		{"an earlier answer needs no signers", earlier, []edit{{directory + "silentsubject.go", "a.findUnevictable(view, silent)", "a.findUnevictable(view, unanswered)"}}},
 		{"the replies to a step are discarded", detectBy("TestConfirmationsOfAStepAddUp"), []edit{
 			{directory + "confirmation.go", "r.affected == nil && r.localState.IsActivationUnconfirmed", "r.affected == nil"},
 		}},

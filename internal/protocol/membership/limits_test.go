@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // countReceivedRecords returns how many records a node receives that lacks missingCount, and exchanges tables with peerCount peers at once.
@@ -56,8 +58,20 @@ func TestConcurrentExchangesFetchEachRecordOnce(t *testing.T) {
 
 // The counterpart of TestConfirmationsOfSeveralRoundsAddUp for the pings that precede an activation.
 func TestPingsOfSeveralRoundsAddUp(t *testing.T) {
+	if err := activateBesideAlternatingSilence(t, 120); err != nil {
+		t.Error(err)
+	}
+}
+
+// Among 40 members, the silent ones are on each other's panels, so that one of them has under 13 possible signers.
+func TestKnownBugSilentPanelsDelayAnActivation(t *testing.T) {
+	knownbug.Expect(t, "K134", activateBesideAlternatingSilence(t, 40))
+}
+
+// activateBesideAlternatingSilence returns an error if a newcomer may not activate while two sets of its affected members are silent in turn.
+func activateBesideAlternatingSilence(t *testing.T, memberCount int) (err error) {
 	const setSize = maxUnreachedCount + 2
-	n := startTestNetwork(t, 40)
+	n := startTestNetwork(t, memberCount)
 	newcomer := n.addNewcomer(5)
 	n.scheduler.RunFor(2 * time.Second)
 	service := n.services[newcomer]
@@ -85,11 +99,12 @@ func TestPingsOfSeveralRoundsAddUp(t *testing.T) {
 		t.Fatalf("MayActivate is true although %d affected members have never answered", setSize)
 	}
 	if !tryActivation(second) && !tryActivation(first) {
-		t.Errorf("MayActivate is false in 3 rounds with %d silent members each, although every member has answered in one", setSize)
+		err = fmt.Errorf("MayActivate is false in 3 rounds with %d silent members each, although every member has answered in one", setSize)
 	}
 	if !tryActivation(nil) {
 		t.Fatal("MayActivate is false without a silent member")
 	}
+	return err
 }
 
 // A joiner that was waiting when its subjects were lost must not activate on their earlier answers, if the newcomers then block an eviction.
@@ -98,7 +113,7 @@ func TestEarlierAnswerLeavesASilentSubjectEvictable(t *testing.T) {
 		newcomerCount int
 		answerAge     time.Duration
 		expected      bool
-	}{{5, time.Second, true}, {6, time.Second, false}, {5, time.Minute, false}} {
+	}{{3, time.Second, true}, {4, time.Second, false}, {5, time.Second, false}, {5, time.Minute, false}} {
 		n := startTestNetwork(t, 30)
 		newcomer := n.addPanelNewcomers(0, testCase.newcomerCount)[0]
 		service, subject, actual := n.services[newcomer], n.certificates[0].Position, !testCase.expected
@@ -106,7 +121,11 @@ func TestEarlierAnswerLeavesASilentSubjectEvictable(t *testing.T) {
 		n.processes[newcomer].Go(func() {
 			service.attempt.answeredAt = map[placement.Position]sched.Instant{subject: n.processes[newcomer].Now().Add(-testCase.answerAge)}
 			view := service.GetLocalState().View
-			actual = service.mayActivateWithout(view, []*identity.Member{view.GetMember(subject)})
+			silent := []*identity.Member{view.GetMember(subject)}
+			if isExpired := len(service.listUnanswered(silent)) == 1; isExpired != (testCase.answerAge == time.Minute) {
+				t.Errorf("%+v: the answer has expired: %t", testCase, isExpired)
+			}
+			actual = service.mayActivateWithout(view, silent)
 		})
 		if n.scheduler.RunFor(2 * time.Second); actual != testCase.expected {
 			t.Errorf("%+v: mayActivateWithout = %t", testCase, actual)

@@ -28,11 +28,7 @@ func (a *activator) mayActivateWithout(view *View, silent []*identity.Member) bo
 	if len(unanswered) > maxUnreachedCount || slices.ContainsFunc(unanswered, sendsNoHeartbeat) || slices.ContainsFunc(silent, isUnevictable) {
 		return false
 	}
-	const panelSize = quorum.PanelSize // A smaller network relies on a survey.
-	// A member that has answered lately has also sent heartbeats, so its signers are witnesses.
-	subject := a.findUnevictable(view, silent, func(subject *identity.Member, signerCount int) bool {
-		return lease.IsEvictableBy(signerCount, panelSize) || !slices.Contains(unanswered, subject) && memberview.IsEvictionQuorum(signerCount, panelSize)
-	})
+	subject := a.findUnevictable(view, silent)
 	if subject != nil {
 		a.attempt.unevictable, a.attempt.pollAt = subject.Position(), a.runtime.Now().Add(getHeartbeatInterval(a.network))
 	}
@@ -47,16 +43,17 @@ func (a *activator) listUnanswered(members []*identity.Member) []*identity.Membe
 	})
 }
 
-// findUnevictable returns one of subjects with too few possible signers for isEvictable, or nil. Those are the members that stay on its panel
+// findUnevictable returns one of subjects with too few possible signers for an eviction, or nil. Those are the members that stay on its panel
 // once every joining member is active, are confirmed, and find it silent too.
-func (a *activator) findUnevictable(view *View, subjects []*identity.Member, isEvictable func(subject *identity.Member, signerCount int) bool) *identity.Member {
+func (a *activator) findUnevictable(view *View, subjects []*identity.Member) *identity.Member {
+	const panelSize = quorum.PanelSize // A smaller network relies on a survey.
 	fanout, signerCounts := a.client.NewFanout(transport.ClassControl, controlTimeout), make([]int, len(subjects))
 	candidates := make([][]*identity.Member, len(subjects))
 	for index, subject := range subjects {
 		candidates[index] = slices.DeleteFunc(view.GetMembers(memberview.SelectPanel(view.GetFutureRing(), subject.Position())), func(member *identity.Member) bool {
 			return member.State != identity.StateActive
 		})
-		if !isEvictable(subject, len(candidates[index])) {
+		if !lease.IsEvictableBy(len(candidates[index]), panelSize) {
 			return subject
 		}
 	}
@@ -67,7 +64,7 @@ func (a *activator) findUnevictable(view *View, subjects []*identity.Member, isE
 		}
 	}
 	for index, subject := range subjects {
-		for !isEvictable(subject, signerCounts[index]) {
+		for !lease.IsEvictableBy(signerCounts[index], panelSize) {
 			reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
 			if !ok {
 				return subject
