@@ -29,6 +29,11 @@ On an idle machine they are still 1 ms apart, and still overlap the recovery of 
 
 Dialing only the panel gave about the same reads (slowest 1.4, 1.0 and 0.7 s). It was dropped because every catch-up would then wait for its handshakes, also on an idle machine.
 
+## What remains
+
+A return after an eviction gains little. When 20 of 140 returned on one core of a heavily loaded machine, one run each, reads through them in the first 4 s had a median of 1.6 s before and 1.4 s after,
+and took up to 4.0 and 3.2 s. The network settled after 34 and 39 s. That case was not profiled. Returners also announce themselves by gossip offers, which do not yield.
+
 ## Test
 
 `TestOnlyDialsOutsideThePanelYieldAScarceProcessor` fails without the fix.
