@@ -6,7 +6,7 @@
   2. Above a congestion of a sixteenth of a lease, a node shed all but one call a second, the first request of each read included.
   3. A transfer sent at most 8 paced requests for each wake-up of its task. A record of 2 MB needed 20 wake-ups, and could miss its deadline.
 - **Fix.**
-  1. While reads wait, the link's timer measures how late it wakes up, including the run queue and a wake-up that is still overdue. That share of each latency is service time, and is taken off the congestion. The congestion is also at most the least latency of the last 3 to 6 s, because a queue on the link delays every reply. A first request is charged the smoothed size of the replies, at least 20 KiB, and 64 KiB after an idle period.
+  1. While reads wait, the link's timer measures how late it wakes up, including the run queue and a wake-up that is still overdue. That share of each latency is service time, and is taken off the congestion. The congestion is also at most the least latency of the last 3 to 6 s, because a queue on the link delays every reply.
   2. The first 3 requests of a client's read are not shed while half of the node's lease remains.
   3. The requests that were due while the task waited leave at once, within the peers' windows.
 
@@ -40,11 +40,12 @@ The time until all members vote in the set-up of `TestOverloadEndsWhileClientsGo
 | While the node has a lease | 78 to 106 |
 | **While half of the lease remains** | 67 to 78 |
 
+Fix 1 at first also charged a first request the smoothed size of the replies, and the results above include that. It [delayed refusals](small-reads-widen-the-read-window.md), and was undone.
+
 Not built: the bytes in flight, divided by the link's best rate, as the delay that a queue explains. A link that has become slower, or that many nodes share, would look idle.
 
 ## Cost and limits
 
 - A gateway whose own clients fill its processor keeps more reads in flight, up to its read budget.
-- After small replies, up to 103 first requests start at once, instead of 32.
 - A read takes 2 to 4 turns, so at a delay of 6 s some exceed their 18 s: 2 of 400 with the entry node delayed, and 62 with all other members. The latter looks like a full shared link.
 - **Tests.** `TestSchedulingDelayRefusesNoRead`, `TestReadsOfAllSizesOutlastASchedulingDelay`, `TestInitialWindowOfADownlink`, `TestOnlyADelayThatTimersDoNotShareRefusesReplies`.

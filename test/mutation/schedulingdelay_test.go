@@ -13,6 +13,8 @@ func init() {
 			{reads, " && r.service.isLeaseRenewedOnTime()", ""},
 		}},
 		{"a prompt reply leaves the congestion", window, []edit{{downlink, "congestion = min(congestion, l.minLatency.getMinimum(now))", ""}}},
-		{"each reply is charged its maximum", window, []edit{{downlink, "getChargedBytes(l.replyBytes)", "maxBytes"}}},
+		{"a first request is charged less than its largest reply", detectByTest("testing/sim", "TestSmallReadsDoNotWidenTheInitialWindow"), []edit{
+			{reads, "AdmitMessage(replica.SmallRecordSize,", "AdmitMessage(20<<10,"},
+		}},
 	})
 }

@@ -93,24 +93,3 @@ func (l *Link) addSample(now sched.Instant, sent departure, latency, serviceTime
 	}
 	l.window.addSample(now, sent, serviceTime)
 }
-
-// AdmitReply is AdmitMessage for a reply of unknown size, up to maxBytes. It charges the smoothed size of the replies since the link was last idle.
-func (l *Link) AdmitReply(maxBytes int, deadline sched.Instant) (*Ticket, error) {
-	l.mutex.Lock()
-	if l.window.isIdle(l.runtime.Now()) {
-		l.replyBytes = 0
-	}
-	l.replyBytes = cmp.Or(l.replyBytes, maxBytes)
-	byteCount := getChargedBytes(l.replyBytes)
-	l.mutex.Unlock()
-	return l.AdmitMessage(byteCount, deadline)
-}
-
-// CompleteReply is Complete for a ticket of AdmitReply, whose reply had byteCount bytes.
-func (t *Ticket) CompleteReply(byteCount int) {
-	l := t.link
-	l.mutex.Lock()
-	l.replyBytes += (byteCount - l.replyBytes) / (2 * smoothingDivisor)
-	l.mutex.Unlock()
-	t.Complete()
-}

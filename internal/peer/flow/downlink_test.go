@@ -13,12 +13,12 @@ const (
 	initialReplyCount = 32
 )
 
-// receiveReplies completes replyCount requests on link, one after the other, each with replyBytes after latency.
-func receiveReplies(runtime sched.Runtime, link *Link, replyCount, replyBytes int, latency time.Duration) {
+// receiveReplies completes replyCount requests on link, one after the other, each after latency.
+func receiveReplies(runtime sched.Runtime, link *Link, replyCount int, latency time.Duration) {
 	for range replyCount {
-		ticket, _ := link.AdmitReply(maxReplyBytes, runtime.Now())
+		ticket, _ := link.AdmitMessage(maxReplyBytes, runtime.Now())
 		sched.Sleep(runtime, latency)
-		ticket.CompleteReply(replyBytes)
+		ticket.Complete()
 		ticket.Close()
 	}
 }
@@ -26,7 +26,7 @@ func receiveReplies(runtime sched.Runtime, link *Link, replyCount, replyBytes in
 // countAdmittedReplies fills link with requests that may not wait.
 func countAdmittedReplies(runtime sched.Runtime, link *Link) (admittedCount int) {
 	for ; ; admittedCount++ {
-		if _, err := link.AdmitReply(maxReplyBytes, runtime.Now()); err != nil {
+		if _, err := link.AdmitMessage(maxReplyBytes, runtime.Now()); err != nil {
 			return admittedCount
 		}
 	}
@@ -35,22 +35,19 @@ func countAdmittedReplies(runtime sched.Runtime, link *Link) (admittedCount int)
 func TestInitialWindowOfADownlink(t *testing.T) {
 	const prompt, late, congestion = time.Millisecond, 8 * ToleratedCongestion, 8 * ToleratedCongestion
 	for name, testCase := range map[string]struct {
-		replyBytes                    int
 		latency, congestion, idleTime time.Duration
 		expectedCount                 int
 	}{
-		"large replies":                   {maxReplyBytes, prompt, 0, 0, initialReplyCount},
-		"small replies":                   {100, prompt, 0, 0, initialReplyCount*maxReplyBytes/minChargedBytes + 1},
-		"small replies before idleness":   {100, prompt, 0, 2 * idleTimeout, initialReplyCount},
-		"congestion with late replies":    {maxReplyBytes, late, congestion, 0, initialReplyCount / 8},
-		"congestion with prompt replies":  {maxReplyBytes, prompt, congestion, 0, initialReplyCount},
-		"congestion after prompt replies": {maxReplyBytes, prompt, congestion, 2 * minLatencyInterval, initialReplyCount / 8},
+		"no congestion":                   {prompt, 0, 0, initialReplyCount},
+		"congestion with late replies":    {late, congestion, 0, initialReplyCount / 8},
+		"congestion with prompt replies":  {prompt, congestion, 0, initialReplyCount},
+		"congestion after prompt replies": {prompt, congestion, 2 * minLatencyInterval, initialReplyCount / 8},
 	} {
 		scheduler := simsched.New(1)
 		t.Cleanup(scheduler.Close)
 		scheduler.Run(time.Hour, func(runtime sched.Runtime) {
 			link := NewDownlink(runtime, fixedCongestion(testCase.congestion), initialReplyCount*maxReplyBytes)
-			receiveReplies(runtime, link, 20, testCase.replyBytes, testCase.latency)
+			receiveReplies(runtime, link, 20, testCase.latency)
 			sched.Sleep(runtime, testCase.idleTime)
 			if admittedCount := countAdmittedReplies(runtime, link); admittedCount != testCase.expectedCount {
 				t.Errorf("%s: %d requests were admitted, expected %d", name, admittedCount, testCase.expectedCount)
@@ -89,13 +86,13 @@ func TestOnlyADelayThatTimersDoNotShareRefusesReplies(t *testing.T) {
 			tasks := sched.NewTaskGroup(runtime, requestCount)
 			for range requestCount {
 				tasks.Go(func() {
-					ticket, err := link.AdmitReply(maxReplyBytes, runtime.Now().Add(timeout))
+					ticket, err := link.AdmitMessage(maxReplyBytes, runtime.Now().Add(timeout))
 					if err != nil {
 						refusedCount++
 						return
 					}
 					sched.Sleep(runtime, latency)
-					ticket.CompleteReply(maxReplyBytes)
+					ticket.Complete()
 					ticket.Close()
 				})
 				sched.Sleep(runtime, requestInterval)

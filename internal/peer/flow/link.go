@@ -72,10 +72,9 @@ type Link struct {
 	// activeCount counts the tickets with bytes in flight. isBacklogged lasts until there is none.
 	activeCount  int
 	isBacklogged bool
-	// scheduling is sampled while requests wait. Only a downlink uses these three.
+	// scheduling is sampled while requests wait. Only a downlink uses these two.
 	scheduling schedulingMeter
 	minLatency minLatencyFilter
-	replyBytes int
 
 	paths map[placement.Position]*path
 	// heldBytes is what the open writes hold of the gateway's upload budget.

@@ -274,7 +274,7 @@ func (r *readAttempt) askGroup() bool {
 		}
 		reply, ok := r.fanout.ReceiveUnlessStalled(min(timeout, r.deadline.Sub(s.Runtime.Now())))
 		if ok && reply.GetStatus() != wire.StatusNoReply {
-			ticket.CompleteReply(len(reply.Body))
+			ticket.Complete()
 		}
 		switch sendCount = 1; {
 		case !ok && s.Runtime.Now().Sub(startedAt) < s.getQueueingAllowance() && !ticket.IsOvertaken() && r.fanout.LimitOptionalWait(hedgeDelay) > 0:
@@ -311,7 +311,7 @@ func (r *readAttempt) askGroup() bool {
 func (r *readAttempt) admitFirstRequest() (ticket *flow.Ticket, isAdmitted bool) {
 	s := r.service
 	queuedAt := s.Runtime.Now()
-	ticket, err := s.firstRequests.AdmitReply(replica.SmallRecordSize, r.startedAt.Add(admissionTimeout))
+	ticket, err := s.firstRequests.AdmitMessage(replica.SmallRecordSize, r.startedAt.Add(admissionTimeout))
 	if err != nil {
 		r.refusal = fmt.Errorf("read record %s: %w: %w", r.key, api.ErrBusy, err)
 		return nil, false
