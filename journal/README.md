@@ -567,3 +567,26 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Anyone could write through a tunnel to a default gateway](bugs/writes-through-a-tunnel.md)
 - [Open: after a recovery, the search for holders ends at 64 founders](bugs/recovery-search-radius.md)
 - [A table counted as current without the tombstones](bugs/tombstones-given-up.md)
+- [K130: a lagging node received each member record many times](bugs/k130-repeated-member-records.md)
+- [K130 and K134: the summaries, steps and waits of a wave of arrivals](bugs/k130-summaries-in-a-wave.md)
+- [K131: background work does not yield the processor](bugs/k131-background-work-keeps-the-processor.md)
+- [K131: the dials of a starting node do not yield](bugs/k131-dials-of-a-starting-node.md)
+- [K132: reads got 429 on an idle link](bugs/k132-scheduling-delay-refuses-reads.md)
+- [K133: most audits counted as failed](bugs/k133-failed-audits.md)
+- [K134: activations, steps and evictions beside paused members](bugs/k134-activations-and-evictions.md)
+- [K136: a slow disk read for requests that had expired](bugs/k136-expired-requests-reach-the-disk.md)
+- [K137: a blocked cell failed `/readyz`, and an alarm advised to write off a slow member](bugs/k137-blocked-cell-and-early-advice.md)
+- [Tests and benchmarks left their nodes' files in /dev/shm](bugs/boot-markers-left-behind.md)
+- [Open: a pruner's crash leaves its last deletions unverified](bugs/crashed-pruner-leaves-groups-unverified.md)
+- [`TestFreedSpaceReturnsToFilesystem` failed now and then on btrfs](bugs/flaky-freed-space-on-btrfs.md)
+- [An invited node's network file trusted revoked notaries](bugs/invited-node-lacks-revocations.md)
+- [A kept answer hid the last copy of a record](bugs/kept-answers-hide-a-copy.md)
+- [Slow downloads of files with large chunks were cut off](bugs/large-chunks-outgrow-their-admission.md)
+- [A fork's head replaced a head that the notary had accepted](bugs/pending-head-replaced.md)
+- [A restored authority could undo the voiding of a registrar's certificates (partly open)](bugs/plain-revocation-undoes-a-voiding.md)
+- [Pruning beside busy loops is slower than at 91e15c3b (open)](bugs/pruning-beside-busy-loops.md)
+- [A read waited behind dials to silent peers](bugs/reads-wait-for-hung-dials.md)
+- [A recovery ends the notarization of old receipts (open)](bugs/recovery-ends-notarization.md)
+- [A registrar gave late starters the same gaps](bugs/registrar-forgets-late-starters.md)
+- [Small reads widened the read window](bugs/small-reads-widen-the-read-window.md)
+- [A starting node closed its connections to its neighbours](bugs/starting-node-evicts-neighbors.md)

@@ -21,7 +21,7 @@ The sampler now also logs each node's reasons, blocked cells and calls. Times ar
 | 100 return: freed | 71; 103; 187 | 85; 115; over 215 | 44; 95; 172 | **49; 86; 139** | 28; 60; 120 |
 | Active | 69; 93; 143 | 81; 118; over 215 | 26; 86; 109 | 22; 70; 94 | |
 | Synchronized | 87; 218; over 490 | 94; 207; over 215 | 37; 102; 203 | 66; 116; **212** | Last: 200 |
-| The machines' CPU-seconds for each returner | 49 | 58 | 28 | **14** | 12 |
+| The machines' CPU-seconds for each returner | 49 | 58 | 28 | **14 to 22** | 12 |
 | 100 join: freed | 64; 87; 168 | 71; 101; 158 | 42; 65; 158 | **48; 84; 146** | 34; 60; 120 |
 | Active | 63; 98; 168 | 62; 81; 108 | 37; 65; 110 | 29; 35; 51 | |
 | 330 restart: those that had been evicted | 141 | 98 | 90 | 155 | |
@@ -32,7 +32,7 @@ The sampler now also logs each node's reasons, blocked cells and calls. Times ar
 | Failed reads | 1,619 | 295 | 0 | 0 | 0 |
 | Failed audits, %; the first two builds count waits too | 22; 6; 77 | 18; 7; 54 | 22; 7; 38 | 6; 3; 17 | |
 
-The CPU-seconds are the busy time above that of an earlier quiet period, in which the load alone took 16%. At 854e7b8a that quiet period was busier than the later ones, so 14 may be too low: the nodes' own counters give about 14 too, without the tunnels.
+The CPU-seconds are the busy time above that of an earlier quiet period, tunnels included. At 854e7b8a the load alone took 16% in that period and 14% in a later one, which gives 14 or 22.
 854e7b8a lacks three later changes: paced dials, 13 signers for each silent member at an activation, and the earlier charge of a read's first request.
 
 ## Where the time goes at 854e7b8a
@@ -62,13 +62,13 @@ The repair after 100 evictions does the same to the links, with a p99 of 1.6 s f
 
 At 91e15c3b a returner made 9,700 calls and 1,240 handshakes, and the others 17,000 calls for it. Its machine was saturated for 60 s, and 598 pruners named such a running member as "not responding". An idle node made 1.4 handshakes a second.
 
-| Calls in a return of 100, above idle | 91e15c3b | 854e7b8a | Change, with its own gain |
+| Calls in the 125 s of a return of 100 | 91e15c3b | 854e7b8a | Change, with its own gain |
 | --- | --- | --- | --- |
-| All | 2,670,000 | 680,000 | |
-| `summarize` | 707,000 | SUMMARIZE | [Fewer steps, sampled copies](../bugs/k130-summaries-in-a-wave.md) |
-| `query_prover` | 661,000 | QUERY | [Audits of tiny cells](../bugs/k133-failed-audits.md) |
-| `gossip` | 593,000 | GOSSIP | [Each record once](../bugs/k130-repeated-member-records.md) |
-| Handshakes, with the idle ones | 374,000 | 169,000 | [Process costs](process-costs.md), [read tail](read-tail.md) |
+| All, of which about 1,350,000 are the load and the idle network | 4,000,000 | 2,060,000 | |
+| `summarize` | 756,000 | 340,000 | [Fewer steps, sampled copies](../bugs/k130-summaries-in-a-wave.md) |
+| `query_prover` | 661,000 | 67,000 | [Audits of tiny cells](../bugs/k133-failed-audits.md) |
+| `gossip` | 593,000 | 273,000 | [Each record once](../bugs/k130-repeated-member-records.md) |
+| Handshakes | 374,000 | 169,000 | [Process costs](process-costs.md), [read tail](read-tail.md) |
 
 [Yielding the processor](../bugs/k131-background-work-keeps-the-processor.md), [the link estimate](../bugs/k132-scheduling-delay-refuses-reads.md) and [activations](../bugs/k134-activations-and-evictions.md) have their own measurements too.
 
@@ -77,7 +77,7 @@ At 91e15c3b a returner made 9,700 calls and 1,240 handshakes, and the others 17,
 | Fault | Result |
 | --- | --- |
 | Power loss of 100 | All were evicted within 1.7 departure timeouts. At 91e15c3b 2 were left after 2.7. |
-| Power loss of 330 | 155 were evicted after 3 departure timeouts, against 98. Until the restart, 17 to 40% of the uploads failed. |
+| Power loss of 330 | 155 were evicted after 3 departure timeouts, against 98. Until the restart, 18 to 42% of the uploads failed. |
 | Restart of those | 29 of the 155 evicted ones were not synchronized after 245 s. They need [all nearby members at once](../bugs/kept-answers-hide-a-copy.md), or a confirmation. |
 
 None of 589,932 reads of saved records failed or had wrong bytes. All 242,422 saved records were read back, and no node's log has a crash. The prune logs were not audited.
@@ -90,7 +90,7 @@ At dd6e009e, with three times the load: 1,500 reads and 60 uploads a second.
 | --- | --- |
 | 100 join | Freed after 42; 66; 130 s. No failed read of 206,750. The worst p99 was 1.16 s. |
 | The same with the real `hour` | Stopped after 49 s by a mistake of the driver. 91 newcomers were active, 0.3 GB of surplus was left, no read had failed, and the worst p99 was 1.25 s. |
-| Half lose power for 190 s | Nobody can be evicted, and about 90% of the uploads fail. 0.14% of the reads got 503, with no member that returned the record. |
-| They restart | No failed read. p99 was 1.5 s, or 2.1 through the restarted machines, for 10 s. Uploads recovered within 30 s. **Up to 15% of the unwritten keys got 503 until 100 s**, while 660 nodes waited for paused members. That is a [known issue](../../docs/known-issues.md#overload-and-delays), and the build still kept answers. |
+| Half lose power for 190 s | Nobody can be evicted, and 92% of the uploads fail. 0.14% of the reads got 503, with no member that returned the record. |
+| They restart | No failed read. p99 was 1.5 s, or 2.1 through the restarted machines, for 10 s. Uploads recovered within 30 s. **From 20 to 80 s, 5 to 10% of the unwritten keys got 503**, while 660 nodes waited for paused members. That is a [known issue](../../docs/known-issues.md#overload-and-delays), and the build still kept answers. |
 
 All saved records were read back afterwards.
