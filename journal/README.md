@@ -108,6 +108,9 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 ## Scheduling and CPU
 
+- [Process-wide costs of a membership event](decisions/process-costs.md)
+- [The tail of reads in a large network](decisions/read-tail.md)
+- [A sort does not yield to small proofs](decisions/sort-beside-small-proofs.md)
 - [A fixed against an adaptive rate for background work](decisions/background-rate.md)
 - [Background jobs wait for a short run queue](decisions/run-queue-limit.md)
 - [Hand-off gets no priority over audits](decisions/hand-off-priority.md)
@@ -155,7 +158,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 ## Benchmarks
 
 - [The baseline](decisions/baseline.md)
-- [Where the time goes: the main job on 1,000 nodes and 100 machines](decisions/full-size-baseline.md)
+- [Where the time goes: the main job on 1,000 nodes and 100 machines](decisions/full-size-baseline.md), and [after the work on speed](decisions/full-size-speed.md)
 - [Results of the first release](decisions/first-release-results.md)
 - [Measuring returns and joins of full-size records](decisions/full-size-runs.md)
 - [Pruning, uploads and reads against the first release](decisions/release-comparison.md)

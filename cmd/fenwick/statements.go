@@ -135,7 +135,7 @@ func newDelegateCommand() *cobra.Command {
 		}
 		if *isRevocation && request.Role == identity.RoleRegistrar && !gateway.isSet() {
 			return errors.New("--revoke with --role registrar requires --gateway: a directory from a backup may lack a voiding of the registrar's certificates, " +
-				"which a later revocation would undo; without a gateway, use \"fenwick revoke --admitted-by\" with --except")
+				"which a later revocation would undo")
 		}
 		issuer, err := openSyncedAuthority(command, *directory, gateway)
 		if err != nil {

@@ -231,3 +231,18 @@ Models that did not write the changes judged them.
 
 - `TestFindChangedRings` makes 0 to 11 changes again, as `TestFindChangedKeys` did. Its function returns whole rings, so `TestChangeHasExactlyTheChangedKeys` checks the exact keys where a view's change computes them, against each member's responsibility.
 - P7's deadline for an eviction is 30 scaled minutes again, without an extension. The checker still does not judge it while 4 of the panel do not vote, which is the open bug of `TestKnownBugStoppedPanelMembersDelayAnEviction`.
+
+## In the work on speed
+
+Models that did not write the changes judged them.
+
+| Change | Verdict |
+| --- | --- |
+| P2, P3, P5 and P7 in `docs/promises.md` | No weaker than in aa26e3ce. P7's checker still excuses a late eviction while 4 of the panel do not vote, which has an expected failure. |
+| The line lost from `prune/check_test.go` | Only a rename |
+| `TestFindChangedRings`, `TestMemberCannotFillTheDisks` | Were weaker, and are restored |
+| The former expected failures of K130 to K136 and of slow uplinks; `TestFailedAuditsDeleteNothing`; `TestEarlierAnswerLeavesASilentSubjectEvictable` | As strict or stricter |
+| `TestRepliesWithoutMergedPanelsCountInOneRound`, `TestActivationLeavesASilentSubjectEvictable`, `TestEvictionAndJoinAboveTheSurveyLimit`, and the test of an undialable member | **Narrower**, following the new rules of activations |
+| K137's test asserts readiness in place of `voting` | **Weaker**, as the fix intends: `/readyz` can answer 200 for a node that does not vote in every cell |
+| `TestPingsOfSeveralRoundsAddUp` runs among 120 members | Accepted. The case of 40 is an expected failure again. |
+| [`TestFreedSpaceReturnsToFilesystem`](../bugs/flaky-freed-space-on-btrfs.md) on btrfs | Out of metadata: accepted. Out of blocks: **weaker**, and its last form is not judged. |

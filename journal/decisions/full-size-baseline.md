@@ -64,7 +64,7 @@ A model that did not write the code traced these on one machine. The congestion 
 | K134 | Each round of confirmations discarded the earlier replies. |
 | K135 | A one-way cut counts as congestion. |
 
-The run does not show for whom each late node waited, and has not been repeated on later code.
+The run does not show for whom each late node waited. [Later runs](full-size-speed.md) do.
 
 ## What the fixes of K103 to K158 cost the main job
 
