@@ -210,6 +210,9 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil && (admittedBy.registrar == "" || !errors.Is(err, errNoArgument)) {
 			return err
 		}
+		if admittedBy.registrar != "" && !gateway.isSet() && !*isForced {
+			return errors.New("--admitted-by requires --gateway, because it also voids the registrar's members that the ledger lacks; pass --force to void them unchecked")
+		}
 		issuer, err := authority.Open(flags.directory)
 		if err != nil {
 			return err

@@ -15,6 +15,7 @@ func TestRestoredAuthorityUndoesNoVoiding(t *testing.T) {
 	registrar, gateway := nodes[0].PublicKey, nodes[1].Gateway
 	runCommand(t, "network", "delegate", "--role", "registrar", registrar.String(), "--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", gateway)
 	requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetAuthorityDirectory())))
+	requireFailure(t, "requires --gateway", "revoke", "--admitted-by", registrar.String(), "--authority-dir", cluster.GetAuthorityDirectory())
 	runCommand(t, "revoke", "--admitted-by", registrar.String(), "--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", gateway)
 
 	arguments := []string{"network", "delegate", "--role", "registrar", "--revoke", registrar.String(), "--authority-dir", backup}
