@@ -94,3 +94,14 @@ At dd6e009e, with three times the load: 1,500 reads and 60 uploads a second.
 | They restart | No failed read. p99 was 1.5 s, or 2.1 through the restarted machines, for 10 s. Uploads recovered within 30 s. **From 20 to 80 s, 5 to 10% of the unwritten keys got 503**, while 660 nodes waited for paused members. That is a [known issue](../../docs/known-issues.md#overload-and-delays), and the build still kept answers. |
 
 All saved records were read back afterwards.
+
+## Churn on 200 emulated machines
+
+`fenwick bench churn --emulated` at 0777f5fc, on one VM with 32 cores and 64 GiB. That is too little memory for the default size, so **neither run repeats the [void one with 114 failed reads](emulated-churn.md#the-run-of-200-machines)**, which had 100 MB a node and 24 minutes.
+
+| Run | Result |
+| --- | --- |
+| `--node-size 70MB --duration 12m` | **Void.** After 6 minutes of faults the kernel killed the emulator, at 23 GB, and the nodes lost their disks and links. The report has 0 as the fewest live copies. Those disks were gone, so that could not be checked. |
+| `--node-size 30MB --duration 8m` | Valid, with 80 departures and 1,076 pauses. No read failed, and 2 of 965 uploads did. Read p99 was 738 ms, and 1.3 s in the worst window. The slowest return took 18 s of the 30 allowed. No record had under 3 live copies, and the disks and prune logs passed. |
+
+The nodes took 7.5 cores. Half of their calls were requests for summaries, 17 a second each.
