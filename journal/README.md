@@ -385,6 +385,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A restarted successor did not vote in the keys that it already had](bugs/merged-cells.md)
 - [A NAT test left a moved router's old address reachable](bugs/nat-test-old-address-reachable.md)
 - [Newcomers evicted lease holders behind a partition](bugs/newcomers-evict-lease-holders.md)
+- [A cascade of evictions overtook the leases behind a partition](bugs/evictions-overtake-leases.md)
 - [An idle store kept an obsolete tombstone log](bugs/obsolete-stamps-stay-unreclaimed.md)
 - [One member kept an old address confirmed](bugs/old-address-confirmed-by-one-member.md)
 - [Old evictions raised a false loss alarm after replacements and joins](bugs/old-evictions-raise-a-false-alarm.md)

@@ -27,7 +27,11 @@ The pauses differ between builds, and decide most of these times. The rule on ne
 
 **A regression, found by a model that did not write the change.** For a member with an earlier answer, 11 signers were first enough. Among 206 members, 5 newcomers then activated beside a destroyed member, one more of its panel was lost, and it was never evicted: that one's successor is no witness, so 13 votes were needed.
 Every silent member now needs 13 possible signers, as in the release. The gains above were measured with 11.
-With 6 of 40 members silent at every attempt, a newcomer therefore still waits (`TestKnownBugSilentPanelsDelayAnActivation`). `TestPingsOfSeveralRoundsAddUp` runs the same script among 120.
+With 6 of 40 members silent at every attempt, a newcomer therefore still waited.
+
+**Silent members on each other's panels.** A silent member that has 13 signers either returns and signs, or is evicted and has a successor. So the newcomer polls again for the others, with the successors of those that have passed, until none is left or none passes.
+Each still needs 13 signers, 6 of them on its present panel, and no newcomer is one. A successor under aa26e3ce refuses, which only keeps the wait. A newcomer still waits if no order exists, because it could then block the evictions.
+`TestSilentPanelsDelayNoActivation`, `TestSilentSubjectsMustBeEvictableInSomeOrder`. The request gains one optional field.
 
 **What remains.** Pruning waits for neither of these, because it depends only on the reach.
 
@@ -52,7 +56,7 @@ With 6 of 40 members silent at every attempt, a newcomer therefore still waits (
 | Loss of 30%, before | 16% | 18% | 21% | 36% | 45% |
 | After | 16% | 21% | 34% | 55% | 88% |
 
-**A loss of 30% stays slow.** Even without pauses, only 66% of the panels have 11 running members, and 25% have the 13 that are needed once some were replaced. The rest wait for other evictions, or for [a revocation](lost-members-stay-active.md).
+**A loss of 30% stayed slow,** until [signers used a larger sample](lost-members-stay-active.md#signers-that-reach-half-of-their-panels). Even without pauses, only 66% of the panels have 11 running members, and 25% have the 13 that are needed once some were replaced. The rest wait for other evictions, or for [a revocation](lost-members-stay-active.md).
 Votes of several polls do not add up either: each signature denies the member a grant for good, so a collector asks for them only when a quorum is available.
 
 ## The turnover scenario

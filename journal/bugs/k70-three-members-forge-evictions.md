@@ -35,5 +35,16 @@ A third model read the rule. It required 2/3 of the silent members, but the pane
 - **Gain.** Against a member that has held a lease, 6 or 8 colluders behind a partition, and 5 beside 3 honest members, now fail: `TestHalfOfAPanelCannotDeceiveACutOffMember`.
 - **Changed test.** `TestReturnersDoNotOutvoteTheirEvictions` gave its evictions 5 to 11 signers that had joined for the purpose, but sized each panel without them, which no network can do. It now has both real histories: 11 such signers, or the fewest founders.
 - **Cost.** An eviction whose signers were forgotten under 42cce5c needs a majority of the members asked, where a majority of half of them sufficed.
-- **Open.** A majority of the panel needs no signers: `TestKnownBugMajorityOfAPanelForgesAnEviction`. For a new node that is a limit, because forgotten signers give the same messages.
+- **What remained.** A majority of the panel needed no signers. For a new node that is a limit, because forgotten signers give the same messages.
   For a node with a lease it is none, but requiring signers there would leave it for good with a member that the others have evicted. Votes carry no time, so any 11 admitted keys, also of departed members, look like a past panel.
+
+## Third fix: a majority needs signers, and supported members have a veto
+
+- **Cause.** An objection from a member with a lease weighed as much as one from an evicted returner, which knows nothing. And 9 of 16 were believed without signers, although an eviction takes 11.
+- **Fix.** Only 2/3 of the members asked need no signers. A smaller majority needs twice as many as there are non-signers, which now include the asker: 10 colluders had passed for 2/3 of 15.
+  Each reply says whether its sender has support. 3 such objectors veto the eviction, whatever its signers, and its subject raises its incarnation.
+- **Why a real eviction passes.** Evicted returners have no support. Supported members get each eviction by gossip, or collect fresh votes, which verify in their own views.
+- **Gain.** 9 or 10 colluders fail, also against a cut-off member: `TestMajorityOfAPanelCannotForgeAnEviction`. With 11 keys of departed members, 4 to 10 fail if the victim reaches 3 honest members: `TestSupportedMembersVetoAnEvictionByDepartedKeys`.
+- **Cost.** One optional field, which aa26e3ce does not send, so its members have no veto. An eviction whose signers were forgotten under 42cce5c needs 2/3 of the members asked. 3 liars on a node's panel can delay its adoption of an unverifiable eviction until 2/3 have it.
+- **Open.** `TestKnownBugDepartedKeysDeceiveACutOffMember`: the victim reaches under 3 honest members. Let the 11 signers really have joined during its absence, evicted its silent panel, and left.
+  A returner then gets the same certificates, votes and replies, and must adopt the eviction, or it never gets a lease. A time in each vote would be the colluders' own word. Only a countersignature of the authority, which may be offline, separates the two.

@@ -14,6 +14,30 @@
 - **Second independent check, by a model: no limit of the fault model.** The two executions are indistinguishable, but only the panel rule forbids an eviction in the second. No promise lets 7 of 22 members vote.
   With leases from over 1/3 of the whole network and evictions by 2/3 of it, those 7 have no lease, a half has one, and any loss of under a third is evicted. That option was rejected above for its cost, so the row is an open bug again.
 
+- **Whole-network leases, considered again and not built.** In the test, 5 lost members have 6 of their panels among the lost, and a sibling test shows them voting behind a partition. So no rule of the signers alone may evict them, nor the member of `TestKnownBugStoppedPanelMembersDelayAnEviction`.
+  The subject must give up that lease, which takes a new feature level, and the rules on witnesses, hidden grants and confirmation for a panel of the whole network.
+
+## Signers that reach half of their panels
+
+- **How it showed.** On 1,000 real nodes, 155 of 330 lost members were evicted in 3 departure timeouts.
+- **Cause.** A signer counted silence only while it reached 9 of its own panel. After the loss of a third, with some members paused, a fifth of the others do not. They began to count only after other evictions, and then needed a whole departure timeout.
+- **Fix.** Each heartbeat reply says how much of the replier's panel answers it. A signer also counts silence while 7/12 of about 150 sampled members answer (`lease.ReachSample`). The rule only keeps an even split from evicting anybody, and no quorum relies on it.
+- **It would have widened [another bug](evictions-overtake-leases.md),** whose fix costs up to a lease duration for each step of a cascade.
+- **Test.** `TestSignersWithHalfOfTheirPanelsEvictInTime`, `TestReachSample`.
+
+250 simulated members without stores, 3 seeds. Lost members that are evicted after so many departure timeouts:
+
+| | 1.3 | 2 | 2.5 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| 75 lost, and 9 paused for 0.1 to 0.8 timeouts at a time: before | 14% | 31% | 44% | 64% | 96% |
+| The larger sample alone | 45% | 97% | 99% | 99.6% | 100% |
+| With the other fix | 41% | 66% | 84% | 96% | 100% |
+| 82 lost, none paused: before | 34% | 34% | 86% | 99% | 99.6% |
+| The larger sample alone | 99% | 99.6% | 99.6% | 99.6% | 99.6% |
+| With the other fix | 58% | 85% | 98% | 99.6% | 99.6% |
+
+One member was never evicted, in every build. The run on 1,000 nodes was not repeated.
+
 ## Without its grantors
 
 - **How it showed.** In 17 of 2,000 aged seeds a lost member stayed active for good, after its grantors had left or had their disks replaced. Since [the fix for retirements](retirement-forgets-replaced-members.md), nobody else was a witness.
@@ -27,7 +51,12 @@
 - **No replacement was found** for the other cases. No remaining member has any evidence that separates the loss from a partition which has outlasted 11 evictions and two snapshots.
   - Entrants could copy the grantors' counts of missed removals. That needs a new request, and comes too late if the grantors go within a heartbeat interval.
   - A lease on unleased grants could permit only grants, and no votes. But a leased grant would then no longer show that its sender is not evicted, on which the whole induction rests. Not built.
-- **Still open.** `TestKnownBugLostMemberOutlastsItsGrantors`, which also checks that a revocation ends the stall.
+- **Fix: the counts are copied.** Up to 200 members, a node that ranks on a panel, also as a joiner, and has no count for its subject, asks that panel. Leavers keep their counts until they depart.
+  It takes the third lowest of the replies that have its own active members, tombstones and revocations, and counts on from there. `TestLostMemberIsEvictedWithoutItsGrantors` has the leaves, the displacement, and disks that are replaced 1 s apart.
+- **Argument.** A count is an upper bound for a given set of removals, so it holds for any node with that set, and the third lowest is at least an honest one.
+  A signer without a heartbeat reports every missed eviction, not only those that rank on the panel, and adds the 4 members that may be unaware of newcomers. The subject has no other grantors, so unlike the waiver this leaves no lease: `TestCopiedCountsExcludeALease`, `TestCopiedCountsKeepTheMissedEvictions`.
+- **Cost.** One peer method, which aa26e3ce refuses. In a network with departures, a node that enters panels sends it to their members once, or once in each lease duration while nobody has a count.
+- **Still open.** `TestKnownBugLostMemberOutlastsItsGrantors`: all but 2 grantors lose their disks at once. No 3 disks then have anything that the partition lacks. The test also checks that a revocation ends the stall.
 - **In `TestAgedSeeds`.** After unrelated changes, seed 4 drew this case: one member was lost, and all 7 others had their disks replaced within 1.1 s. The seed was kept, and the bug not fixed. A run in which under a third of a lost member's grantors still have their disks now revokes it and goes on, and the test ends as an expected failure. Such runs have a ceiling of 0.65%, the earlier measurement.
 
 ### The survey of that waiver gave a wrong 404
@@ -85,4 +114,5 @@ Both runs of `turnover.toml` had a lower priority than other work on 32 busy cor
 - **The old check was wrong.** It took a destroyed node for gone after 30 scaled minutes, and accused the successor of keys that were not in its range. It noticed a late eviction only if that successor happened to return from a fault. And the protocol evicts nobody while over 3 of the panel cannot sign and some of it has been replaced.
 - **The new check** polls the tables for each eviction. One that is late is a violation by itself, unless too much of the panel was not voting; it is then unjudged, which happened once in each run. A return is judged with the destroyed node as a member until its eviction.
 - **Independent check, by a model: accepted.** It is looser only in that unjudged case.
+- **That exemption is removed.** Every eviction after 30 scaled minutes is a violation, unless under 7 members would remain. The second run above would fail by its eviction after 63 s.
 - `lose-founders.toml` and 2 minutes of random faults passed with it. `stale-founder.toml` failed P6 and P7 beside those two on 4 cores, where running nodes lost their leases, with no late eviction. Alone on those cores, with the machine still busy, it passed 3 of 3 times, and 2 of 3 at aa26e3ce.

@@ -46,3 +46,6 @@ Earlier releases dropped tombstones after 30 days. A table from before then has 
 
 The authority's signature supplies what the nodes lack: after one [`network recover`](../decisions/network-recovery.md), no older record is accepted (`TestOldTableRevivesNobodyAfterARecovery`).
 Two [membership snapshots](../decisions/retirement.md) do the same while the network runs (`TestOldTableRevivesNobodyAfterTwoSnapshots`).
+
+**Why no rule on the nodes fixes it.** Let member M have a record that only the table of node N has. In one history M departed, and every other node forgot that. In the other M joined beside N, gave receipts, and every other node that knew it has since been restored from before its join.
+Disks, clocks and messages are equal in both, because the earlier releases kept no trace of a dropped tombstone. Ignoring M in the second hides its records behind a 404, so M must count in the first. It is then evicted as any silent member is.

@@ -28,5 +28,17 @@ A node that waits repeats its copy once in each lease duration. The heartbeat re
   An eviction is distant only behind 14 active members, of which at least 8 became active after the holder had the record.
 - **Tried.** One unknown member as the limit. In seed 25, a dishonest member announced itself as active during a restart of the whole network, and no source was left.
 - **Cost.** 3 dishonest members can still do that, and so withhold rule 3 until a forced recovery.
-- **Open.** A table from before the holder joined that already has all but 2 of those members, as joiners or as evicted ones. The 404 then still needs every panel member that answers it, and the group, to lack the eviction: `TestKnownBugTableWithTheLaterJoinersPassesForAnIntactOne`.
 - **Tests.** `TestOutdatedTableIsNoSourceOfTombstones`, `TestMemberThatMissedAJoinIsNoSourceOfTombstones`.
+
+## A table with the later joiners passed for an intact one
+
+- **Found by** the model that made the fix above. A reviewer, also a model, added three leads, and all were real.
+- **Causes.** Only unknown members counted as missed, so known joiners and returners did not. The count was not saved, and did not run during a lapse of the lease.
+  And it could distrust every table: after a power loss in a wave of joins, each lacks the activations of the others.
+- **Fix.** `lifecycle.MissedActivations` lists every activation that a node learns of without a lease or a current table, and is saved. With 3 entries the table is outdated, as before.
+  A source still repairs it. Without one, the node copies the table of each listed member that still has the table of its own activation, until 2 entries remain.
+- **Argument.** An eviction is distant only behind 8 members that became active after the holder had the record. A table without the holder has missed all 8, so it lists them.
+  At most 2 stay on the list and 2 lie, so the node has copied an honest table from after the holder's join. A member does not vouch if it has lost its table, has learned its own activation from others, or became active with an outdated table.
+- **Tests.** `TestTableWithTheLaterJoinersIsNoSourceOfTombstones`, `TestTableWithoutTheLaterReturnsIsNoSourceOfTombstones`, `TestMissedActivationsSurviveARestart`, `TestPowerLossDuringActivationsLeavesASourceOfTombstones`. Each has a mutation.
+- **Cost.** One optional field in the heartbeat reply and in the saved state. More restarted nodes wait for a source, usually for one round of heartbeats, and only rule 3 waits with them.
+- **What no table shows.** If the joiners are restored too, and become active again after the restored table is current, nothing was missed. That is the limit of [snapshots of one time](outdated-view.md#snapshots-of-one-time).

@@ -4,6 +4,7 @@ func init() {
 	restored := detectByTest("testing/sim", "TestRestoredMembersWaitForTombstonesWithoutATimeout")
 	emptied := detectByTest("testing/sim", "TestEmptiedPanelsWaitForAnIntactTable")
 	outdated := detectByTest("testing/sim", "TestOutdatedTableIsNoSourceOfTombstones")
+	detectBy := func(name string) detector { return detectByTest("protocol/membership", name) }
 	registerMutations("missing tombstones", []mutation{
 		{"the copy of the panel has a timeout", restored, []edit{
 			{"protocol/membership/tablesync.go", "sched.Sleep(r.runtime, r.network.LeaseDuration())", "break"},
@@ -13,14 +14,29 @@ func init() {
 		}},
 		{"an emptied member is a source", emptied, []edit{{"protocol/membership/tombstonepull.go", " && !reply.MayLackTombstones", ""}}},
 		{"a table from before later joins is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{
-			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.isMissed", "false && localState.isMissed"},
+			{"protocol/membership/merge.go", "if lifecycle.IsActivation(", "if false && lifecycle.IsActivation("},
 		}},
 		{"every established table is a source", outdated, []edit{
-			{"protocol/membership/merge.go", "!localState.MayLackTombstones && localState.isMissed", "false && localState.isMissed"},
+			{"protocol/membership/merge.go", "if lifecycle.IsActivation(", "if false && lifecycle.IsActivation("},
 			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone()", "localState.MayLackTombstones"},
 		}},
 		{"a table that is not current is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{
 			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone()", "localState.MayLackTombstones"},
+		}},
+		{"the activation of a known joiner is not missed", detectBy("TestTableWithTheLaterJoinersIsNoSourceOfTombstones"), []edit{
+			{"rules/lifecycle/history.go", "previous == nil || previous.GetState() != identity.StateActive || ", "previous == nil || "},
+		}},
+		{"a return is not missed", detectBy("TestTableWithoutTheLaterReturnsIsNoSourceOfTombstones"), []edit{
+			{"rules/lifecycle/history.go", " || member.GetStateSequence() > previous.GetStateSequence()+1", ""},
+		}},
+		{"missed activations are not saved", detectBy("TestMissedActivationsSurviveARestart"), []edit{
+			{"protocol/membership/persist.go", "MissedActivations: localState.missedActivations,", ""},
+		}},
+		{"a member with a lost table vouches for its activation", detectBy("TestTableWithTheLaterJoinersIsNoSourceOfTombstones"), []edit{
+			{"protocol/membership/missedactivations.go", " && reply.HasTableOfActivation", ""},
+		}},
+		{"no member vouches for its activation", detectBy("TestPowerLossDuringActivationsLeavesASourceOfTombstones"), []edit{
+			{"protocol/membership/missedactivations.go", "reply.HasTableOfActivation", "false"},
 		}},
 		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
 	})

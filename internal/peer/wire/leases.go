@@ -22,4 +22,24 @@ const MethodConfirmSilence Method = 132
 type ConfirmSilence struct {
 	_       struct{} `cbor:",toarray"`
 	Subject placement.Position
+	// IsSuccessor reports that the receiver enters the panel of Subject only once other silent members are evicted.
+	IsSuccessor bool
+}
+
+// MethodGetMissedRemovals has the request GetMissedRemovals, and a list of MissedRemovals as its reply.
+const MethodGetMissedRemovals Method = 133
+
+// GetMissedRemovals asks how many removals each of Subjects may have missed.
+type GetMissedRemovals struct {
+	_ struct{} `cbor:",toarray"`
+	// RemovalDigest covers the sender's active members, tombstones and revocations. The receiver refuses unless its own are the same.
+	RemovalDigest Version
+	Subjects      []placement.Position
+}
+
+// MissedRemovals is the replier's lease.MissedRemovals for Subject.
+type MissedRemovals struct {
+	_                          struct{} `cbor:",toarray"`
+	Subject                    placement.Position
+	EvictedCount, RevokedCount uint8
 }

@@ -70,6 +70,10 @@ type HeartbeatReply struct {
 	HangDuration time.Duration
 	// MayLackTombstones is that of the replier's membership.LocalState, and also true until its table is current.
 	MayLackTombstones bool
+	// ReachedCount of the PanelSize members of the replier's own panel have answered its latest heartbeats. Both are 0 before its first round.
+	ReachedCount, PanelSize uint8
+	// HasTableOfActivation reports that the replier's table has every member that had joined before the replier's latest activation.
+	HasTableOfActivation bool
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.

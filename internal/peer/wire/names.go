@@ -5,7 +5,8 @@ import "strconv"
 var methodNames = map[Method]string{
 	MethodPing: "ping", MethodHeartbeat: "heartbeat", MethodGossip: "gossip", MethodCompareMembers: "compare_members",
 	MethodCompareTombstones: "compare_tombstones", MethodEvict: "evict", MethodExcludeLeases: "exclude_leases", MethodConfirmSilence: "confirm_silence",
-	MethodWrite: "write", MethodWritePart: "write_part", MethodGatherPart: "gather_part", MethodAwaitProver: "await_prover",
+	MethodGetMissedRemovals: "get_missed_removals",
+	MethodWrite:             "write", MethodWritePart: "write_part", MethodGatherPart: "gather_part", MethodAwaitProver: "await_prover",
 	MethodCollectMisses: "collect_misses", MethodSignMiss: "sign_miss",
 	MethodRead: "read", MethodReadPart: "read_part", MethodReadFirstPart: "read_first_part", MethodDigestParts: "digest_parts",
 	MethodWriteBatch: "write_batch", MethodReadBatch: "read_batch", MethodProveCopies: "prove_copies",

@@ -21,4 +21,6 @@ type CompareTombstonesReply struct {
 	_        struct{} `cbor:",toarray"`
 	Versions []Version
 	Digests  []Version
+	// HasSupport reports that the replier has a lease with support. It is set only in the reply to Positions.
+	HasSupport bool
 }

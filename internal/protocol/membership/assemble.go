@@ -44,6 +44,7 @@ func assembleService(config Config) *Service {
 		runtime: runtime, client: config.Client, logger: config.Logger, authority: config.Network.Authority,
 		getGeneration: directory.getGeneration, applySnapshot: generations.ApplySnapshot,
 	}
+	copier := &removalCountCopier{nodeContext: node, directory: directory, publisher: publisher, views: views, grants: grants}
 	*directory = memberDirectory{nodeContext: node, state: state, table: membertable.New(0), isFounder: indexFounders(config.Network)}
 	*publisher = localStatePublisher{
 		nodeContext: node, state: state,
@@ -83,9 +84,10 @@ func assembleService(config Config) *Service {
 	*heartbeats = heartbeater{
 		nodeContext: node, directory: directory, publisher: publisher, ledgers: ledgers, views: views, merger: merger, own: own,
 		leases: leases, grants: grants, exchanger: exchanger, tombstones: tombstones, collector: collector, sealer: sealer,
-		retirer: retirements,
+		retirer: retirements, copier: copier,
 		tableSync: &tableSynchronizer{
 			nodeContext: node, directory: directory, publisher: publisher, views: views, exchanger: exchanger, tombstones: tombstones, retirer: retirements,
+			copier: copier,
 		},
 	}
 	*exchanger = tableExchanger{
@@ -152,6 +154,6 @@ func assembleService(config Config) *Service {
 		evictionVoter: voter, activator: activation, generationSwitcher: generations, statePersister: persister,
 		statusReporter: reporter, state: state, snapshots: snapshots, confirmation: confirmation, views: views, leases: leases,
 		grants: grants, heartbeats: heartbeats, collector: collector, disputes: disputes, confirmer: confirmations, answers: answers,
-		retirer: retirements, sealer: sealer,
+		retirer: retirements, sealer: sealer, copier: copier,
 	}
 }

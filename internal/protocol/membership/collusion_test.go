@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
@@ -21,13 +22,22 @@ func (n *testNetwork) addVote(evicted identity.Member, signerIndex int, position
 }
 
 // reportForgedEviction makes the first colluderCount members report an eviction to the victim. Each signs it twice,
-// and once more with a key whose certificate it has issued itself. It returns an error if the victim adopts the eviction within 5 s.
-func (n *testNetwork) reportForgedEviction(colluderCount int) error {
+// and once more with a key whose certificate it has issued itself. So do departedCount members that have left.
+// It returns an error if the victim adopts the eviction within 5 s.
+func (n *testNetwork) reportForgedEviction(colluderCount, departedCount int) error {
 	if n.scheduler.RunFor(time.Second); n.getState(collusionVictim, collusionSubject) != identity.StateActive {
 		n.Fatalf("the subject is %s before the forgery, expected active", n.getState(collusionVictim, collusionSubject))
 	}
 	evicted, invented := n.file.Founders[collusionSubject], []*identity.Member{}
+	for index := 200; index < 200+departedCount; index++ {
+		certificate := identity.IssueCertificate(n.authority, deriveTestKey(index).Public(), placement.Position{2, byte(index)})
+		invented = append(invented, new(identity.Member{Certificate: certificate, Incarnation: 1, State: identity.StateDeparted}.Sign(n.file.Authority, deriveTestKey(index))))
+		evicted = n.addVote(evicted, index, certificate.Position)
+	}
 	for index, certificate := range n.certificates[:colluderCount] {
+		if departedCount > 0 { // A record has a limited number of votes.
+			break
+		}
 		forged := identity.IssueCertificate(deriveTestKey(index), deriveTestKey(100+index).Public(), placement.Position{1, byte(index)})
 		invented = append(invented, new(identity.Member{Certificate: forged, Incarnation: 1, State: identity.StateDeparted}.Sign(n.file.Authority, deriveTestKey(100+index))))
 		evicted = n.addVote(n.addVote(n.addVote(evicted, index, certificate.Position), index, certificate.Position), 100+index, forged.Position)
@@ -47,7 +57,7 @@ func (n *testNetwork) reportForgedEviction(colluderCount int) error {
 // The colluders are too few to sign an eviction, and all are on the victim's panel.
 func TestSixMembersCannotForgeAnEviction(t *testing.T) {
 	for _, colluderCount := range []int{6, 8} {
-		if err := startTestNetwork(t, collusionMemberCount).reportForgedEviction(colluderCount); err != nil {
+		if err := startTestNetwork(t, collusionMemberCount).reportForgedEviction(colluderCount, 0); err != nil {
 			t.Error(err)
 		}
 	}
@@ -57,7 +67,7 @@ func TestSixMembersCannotForgeAnEviction(t *testing.T) {
 func deceiveCutOffMember(t *testing.T, colluderCount, honestCount int) error {
 	n := startTestNetwork(t, collusionMemberCount)
 	n.links.Partition(n.keys[collusionVictim:], n.keys[colluderCount+honestCount:collusionVictim])
-	return n.reportForgedEviction(colluderCount)
+	return n.reportForgedEviction(colluderCount, 0)
 }
 
 func TestHalfOfAPanelCannotDeceiveACutOffMember(t *testing.T) {
@@ -85,7 +95,31 @@ func TestStolenKeySignsNoDisputedEviction(t *testing.T) {
 	}
 }
 
+// Nine or ten colluders are a majority of the victim's panel, but cannot sign an eviction.
+func TestMajorityOfAPanelCannotForgeAnEviction(t *testing.T) {
+	for _, counts := range [][2]int{{9, 7}, {9, 0}, {10, 6}, {10, 0}} {
+		if err := deceiveCutOffMember(t, counts[0], counts[1]); err != nil {
+			t.Errorf("beside %d honest members: %v", counts[1], err)
+		}
+	}
+}
+
+// deceiveWithDepartedKeys is deceiveCutOffMember for colluders that also have the keys of 11 members that have left.
+func deceiveWithDepartedKeys(t *testing.T, colluderCount, honestCount int) error {
+	n := startTestNetwork(t, collusionMemberCount)
+	n.links.Partition(n.keys[collusionVictim:], n.keys[colluderCount+honestCount:collusionVictim])
+	return n.reportForgedEviction(colluderCount, quorum.TwoThirds(quorum.PanelSize))
+}
+
+func TestSupportedMembersVetoAnEvictionByDepartedKeys(t *testing.T) {
+	for _, counts := range [][2]int{{6, 10}, {8, 8}, {10, 6}, {6, 3}, {4, 3}} {
+		if err := deceiveWithDepartedKeys(t, counts[0], counts[1]); err != nil {
+			t.Errorf("beside %d honest members: %v", counts[1], err)
+		}
+	}
+}
+
 // See journal/bugs/k70-three-members-forge-evictions.md.
-func TestKnownBugMajorityOfAPanelForgesAnEviction(t *testing.T) {
-	knownbug.Expect(t, "K70", startTestNetwork(t, collusionMemberCount).reportForgedEviction(9))
+func TestKnownBugDepartedKeysDeceiveACutOffMember(t *testing.T) {
+	knownbug.Expect(t, "K70", deceiveWithDepartedKeys(t, 3, 2))
 }

@@ -282,8 +282,8 @@ func (d *memberDirectory) getTombstoneDigest() wire.Version {
 }
 
 // handleCompareTombstones answers wire.MethodCompareTombstones.
-func (d *memberDirectory) handleCompareTombstones(request *wire.CompareTombstones) transport.Message {
+func (d *memberDirectory) handleCompareTombstones(request *wire.CompareTombstones, hasSupport bool) transport.Message {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.table.HandleCompareTombstones(request)
+	return d.table.HandleCompareTombstones(request, hasSupport)
 }

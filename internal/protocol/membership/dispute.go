@@ -150,7 +150,9 @@ func (r *disputeResolver) pollAgreement(peers, evicted []*identity.Member) (tall
 			if version == membertable.ComputeTombstoneVersion(evicted[index]) {
 				agreeing[index] = append(agreeing[index], message.Peer.Position())
 			} else if version != 0 {
-				tallies[index].ObjectingCount++
+				if tallies[index].ObjectingCount++; reply.HasSupport {
+					tallies[index].SupportedCount++
+				}
 			}
 		}
 	}

@@ -160,6 +160,9 @@ func (c *evictionCollector) requestVotes(view *View, subject *identity.Member, i
 			"position", subject.Position(), "vote_count", tally.VoteCount, "witness_count", tally.WitnessCount)
 		return nil
 	}
+	if tally.RecentlyEvictedCount = c.grants.countRecentlyEvicted(view, subject.Position(), len(panel), votes); !tally.IsQuorum() {
+		return nil
+	}
 	if !c.excludesHiddenGrants(view, subject, tally, &hidden) {
 		c.logger.Warn("cannot evict a member, because revoked members may still grant it a lease; revoke it if it is lost", "position", subject.Position())
 		return nil

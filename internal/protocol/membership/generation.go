@@ -111,7 +111,7 @@ func (g *generationSwitcher) replaceTable(snapshot *identity.Snapshot) {
 	g.confirmation.confirming, g.confirmation.laterActivations = nil, nil
 	g.publisher.updateLocalState(func(localState *LocalState) {
 		localState.Unconfirmed, localState.IsActivationUnconfirmed, localState.SupportExpiry = nil, false, 0
-		localState.MayLackTombstones = !isNamed
+		localState.MayLackTombstones, localState.missedActivations = !isNamed, nil
 		localState.Ledger.LoseRecords(record.RangeSet{record.FullRange}) // Its history vouches for no member of the snapshot.
 		if !hasVoted {
 			localState.Ledger = voting.NewLedger()

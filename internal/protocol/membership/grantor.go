@@ -35,6 +35,10 @@ type grantorState struct {
 	latestEvictions []placement.Position
 	revocations     revocationLog
 	missedRemovals  missedRemovalsByGrantee
+	// recentEvictions has those of latestEvictions, and of their predecessors, that are at most a lease duration older than the last.
+	recentEvictions []learnedEviction
+	// reachedCount and panelSize are those of wire.HeartbeatReply.
+	reachedCount, panelSize uint8
 }
 
 func newGrantorState() grantorState { return grantorState{missedRemovals: missedRemovalsByGrantee{}} }
@@ -43,7 +47,18 @@ func newGrantorState() grantorState { return grantorState{missedRemovals: missed
 func (g *leaseGrantor) countRemoval(member, previous *identity.Member) {
 	if g.missedRemovals.addMember(member, previous) {
 		g.noteEviction(member.Position())
+		g.noteRecentEviction(member)
 	}
+}
+
+// noteSilentMembers stores how much of the node's panel answers it, given the silent members of a round of heartbeats.
+func (g *leaseGrantor) noteSilentMembers(silent []*identity.Member) {
+	panel := g.publisher.GetLocalState().ListPanel(g.position)
+	panelSize := len(panel)
+	reached := slices.DeleteFunc(panel, func(member *identity.Member) bool { return slices.Contains(silent, member) })
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.reachedCount, g.panelSize = uint8(len(reached)), uint8(panelSize)
 }
 
 // restoreState applies saved and votes, once the table is loaded.
@@ -81,6 +96,7 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 	if request.NotaryDigest != g.notaries.ComputeDigest() {
 		reply.NotaryCheckpoints = g.notaries.ListCheckpoints()
 	}
+	reply.ReachedCount, reply.PanelSize, reply.HasTableOfActivation = g.reachedCount, g.panelSize, localState.hasTableOfActivation()
 	reply.Leased, reply.Incarnation = localState.HasLease(now), localState.Self.Incarnation
 	if known := g.directory.table.FindEntry(request.Sender.Position()); known != nil && known.Member.Certificate.PublicKey == senderKey {
 		g.recordGrantee(request)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -62,6 +63,7 @@ type heartbeater struct {
 	collector  *evictionCollector
 	sealer     *Sealer
 	retirer    *retirer
+	copier     *removalCountCopier
 
 	contacts    contactHistory
 	lateReplies lateReplySet
@@ -77,6 +79,8 @@ type heartbeater struct {
 	partialSentAt  sched.Instant
 	// isInterleaved is set once a reply to the current rounds has reported another process with the node's key.
 	isInterleaved bool
+
+	isPollingActivators atomic.Bool
 }
 
 func (h *heartbeater) run() {
@@ -95,7 +99,10 @@ func (h *heartbeater) run() {
 		if !isQuiet {
 			silent = h.runFullRound()
 		}
-		h.collector.update(h.lateReplies.removeFrom(silent))
+		silent = h.lateReplies.removeFrom(silent)
+		h.grants.noteSilentMembers(silent)
+		h.collector.update(silent)
+		h.copier.startCopy()
 		h.ledgers.expireLedger()
 		if localState, now := h.publisher.GetLocalState(), h.runtime.Now(); localState.HasLease(now) {
 			if backoff.Reset(); !localState.HasSupport(now) || localState.IsAwaitingTestimony { // The delay doubles with each round.
@@ -281,7 +288,9 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		}
 	}
 	h.tombstones.startTombstonePull(tombstoneSources)
-	h.tombstones.startTombstoneRestore(restoreSources)
+	if h.tombstones.startTombstoneRestore(restoreSources); len(restoreSources) == 0 {
+		h.startActivatorPoll()
+	}
 	if h.leases.finishLeaseRound(round); !isPartial {
 		h.tableSync.startIfDue(digests, len(panel))
 	}

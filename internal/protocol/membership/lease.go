@@ -95,7 +95,10 @@ func (l *leaseHolder) beginLeaseRound(self *identity.Member, panel []*identity.M
 // A reply that isLate follows finishLeaseRound. It starts no lease, because a later round may have replaced the basis of this one.
 func (l *leaseHolder) addPanelReply(round *lease.Round, position placement.Position, reply *wire.HeartbeatReply, isLate bool) {
 	from := lease.MemberID{Position: position, Incarnation: reply.Incarnation}
-	round.AddReply(lease.Reply{From: from, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned})
+	round.AddReply(lease.Reply{
+		From: from, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned,
+		ReachedCount: int(reply.ReachedCount), PanelSize: int(reply.PanelSize),
+	})
 	if round.IsGranted(false) {
 		l.directory.awaitFirstTable(round)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // countReceivedRecords returns how many records a node receives that lacks missingCount, and exchanges tables with peerCount peers at once.
@@ -63,9 +62,40 @@ func TestPingsOfSeveralRoundsAddUp(t *testing.T) {
 	}
 }
 
-// Among 40 members, the silent ones are on each other's panels, so that one of them has under 13 possible signers.
-func TestKnownBugSilentPanelsDelayAnActivation(t *testing.T) {
-	knownbug.Expect(t, "K134", activateBesideAlternatingSilence(t, 40))
+// Among 40 members, the silent ones are on each other's panels, so that one of them has 13 possible signers only once others are evicted.
+func TestSilentPanelsDelayNoActivation(t *testing.T) {
+	if err := activateBesideAlternatingSilence(t, 40); err != nil {
+		t.Error(err)
+	}
+}
+
+// Members 0 to 4 are silent, and each has the other 4 on its panel. Unless member 4 has none of them, no eviction can come first with 13 votes.
+func TestSilentSubjectsMustBeEvictableInSomeOrder(t *testing.T) {
+	const memberCount, silentCount = 30, 5
+	for _, hasOrder := range []bool{false, true} {
+		n := newTestNetwork(t, drawPanels(memberCount, silentCount, func(subject int, panel []int) bool {
+			if hasOrder && subject == silentCount-1 {
+				return countIndexes(panel, 0, silentCount) == 0
+			}
+			return subject >= silentCount || countIndexes(panel, 0, silentCount) == silentCount-1
+		}))
+		for index := range memberCount {
+			n.startMember(index)
+		}
+		n.scheduler.RunFor(2 * time.Second)
+		n.isolate(0, 1, 2, 3, 4)
+		service, isEvictable := n.services[memberCount-1], !hasOrder
+		n.processes[memberCount-1].Go(func() {
+			var silent []*identity.Member
+			for _, certificate := range n.certificates[:silentCount] {
+				silent = append(silent, service.GetLocalState().GetMember(certificate.Position))
+			}
+			isEvictable = service.findUnevictable(service.GetLocalState().View, silent) == nil
+		})
+		if n.scheduler.RunFor(3 * time.Second); isEvictable != hasOrder {
+			t.Errorf("every silent member is evictable: %t, expected %t", isEvictable, hasOrder)
+		}
+	}
 }
 
 // activateBesideAlternatingSilence returns an error if a newcomer may not activate while two sets of its affected members are silent in turn.

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
@@ -38,11 +38,11 @@ type LocalState struct {
 	IsAwaitingTombstones bool
 	// IsTableCurrent reports that the view has the members, tombstones and statements that the panel had at the start of the latest lease.
 	IsTableCurrent bool
-	// MayLackTombstones is true from a start without an established table, except a founder's first, and after several missed joins.
-	// It lasts until the node has every tombstone of a member that hasEveryTombstone. A whole panel can have lost its tables, and then agree on an empty list. It survives restarts.
+	// MayLackTombstones is true from a start without an established table, except a founder's first, and while missedActivations.IsOutdated.
+	// It ends once the node has every tombstone of a member that hasEveryTombstone. A whole panel can have lost its tables, and then agree on an empty list.
 	MayLackTombstones bool
-	// missedJoinCount is for addMissedJoin, and zero while IsTableCurrent.
-	missedJoinCount int
+	// missedActivations is empty if the table was lost, and once it is current and not outdated. Both fields survive restarts.
+	missedActivations lifecycle.MissedActivations
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
 }
@@ -79,19 +79,6 @@ func (s *LocalState) MayVoteAbsent(now sched.Instant, keys record.Range) bool {
 }
 
 func (s *LocalState) hasEveryTombstone() bool { return s.IsTableCurrent && !s.MayLackTombstones }
-
-// isMissedJoin reports whether member, which supersedes previous unless that is nil, has joined and become active while the node was away.
-func (s *LocalState) isMissedJoin(member, previous *identity.Member) bool {
-	return !s.IsTableCurrent && previous == nil && member.GetState() == identity.StateActive
-}
-
-// addMissedJoin counts a record that isMissedJoin. After more than dishonest members can feign, the table may be from a backup or from
-// the network file, and lack other members that have come and been evicted. It takes 8 joins to make such an eviction distant.
-func (s *LocalState) addMissedJoin() {
-	if s.missedJoinCount++; s.missedJoinCount >= quorum.Intersecting {
-		s.MayLackTombstones, s.missedJoinCount = true, 0
-	}
-}
 
 // ReportNearbyEvictions is ListNearbyEvictions, unless the view may lack some.
 func (s *LocalState) ReportNearbyEvictions(keys record.Range) voting.NearbyEvictions {

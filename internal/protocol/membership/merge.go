@@ -216,8 +216,8 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 		if !m.storeMember(member) {
 			continue
 		}
-		if localState := m.publisher.GetLocalState(); !localState.MayLackTombstones && localState.isMissedJoin(member, previous) {
-			m.publisher.updateLocalState((*LocalState).addMissedJoin)
+		if lifecycle.IsActivation(member, previous) && m.publisher.GetLocalState().missesActivations(m.runtime.Now()) {
+			m.publisher.updateLocalState(func(localState *LocalState) { localState.addMissedActivation(member.Position()) })
 		}
 		// No verdict relies on an old eviction as a former holder, because a pull can be late by any time.
 		isUnseen := from == originHistory && len(member.Evictions) > 0 && (previous == nil || !previous.IsPresent())

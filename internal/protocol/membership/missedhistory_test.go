@@ -1,13 +1,12 @@
 package membership
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // Every other member has lost its tombstones, and member 0 starts late, either for the first time or from an earlier table.
@@ -48,26 +47,101 @@ func TestMemberThatMissedAJoinIsNoSourceOfTombstones(t *testing.T) {
 	}
 }
 
-// Every node can miss the activations of known joiners in a power loss of the whole network, so those are no sign of an old table.
-func TestKnownBugTableWithTheLaterJoinersPassesForAnIntactOne(t *testing.T) {
-	n := startTestNetwork(t, 12)
-	newcomers := []int{n.addNewcomer(5), n.addNewcomer(6), n.addNewcomer(7)}
+// activateWhileAway crashes member 0 of 12, whose saved table has joinerCount joiners, and activates those.
+func activateWhileAway(t *testing.T, joinerCount int) (n *testNetwork, newcomers []int) {
+	n = startTestNetwork(t, 12)
+	for index := range joinerCount {
+		newcomers = append(newcomers, n.addNewcomer(5+index))
+	}
 	n.scheduler.RunFor(3 * time.Second)
 	n.processes[0].Crash()
 	for _, newcomer := range newcomers {
 		n.changeState(newcomer, identity.StateActive)
 		n.scheduler.RunFor(time.Second)
 	}
+	return n, newcomers
+}
+
+func (n *testNetwork) loseTombstonesOfOthers() {
 	for _, service := range n.services[1:] {
-		service.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones = true })
+		service.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones, localState.missedActivations = true, nil })
 	}
+}
+
+func (n *testNetwork) expectTombstoneSources(expected bool) {
+	n.Helper()
+	n.scheduler.RunFor(6 * time.Second)
+	for index, service := range n.services {
+		if localState := service.GetLocalState(); !localState.IsTableCurrent || localState.hasEveryTombstone() != expected {
+			n.Errorf("member %d has IsTableCurrent = %t and hasEveryTombstone = %t, expected true and %t", index, localState.IsTableCurrent, !expected, expected)
+		}
+	}
+}
+
+func TestTableWithTheLaterJoinersIsNoSourceOfTombstones(t *testing.T) {
+	n, newcomers := activateWhileAway(t, 3)
+	n.loseTombstonesOfOthers()
 	if n.startMember(0); n.services[0].GetLocalState().JoiningCount != len(newcomers) {
 		t.Fatalf("the saved table has %d joiners, expected %d", n.services[0].GetLocalState().JoiningCount, len(newcomers))
 	}
-	n.scheduler.RunFor(6 * time.Second)
-	var symptom error
-	if !n.services[1].GetLocalState().MayLackTombstones {
-		symptom = fmt.Errorf("member 1 believes that it has every tombstone, from a member that has missed %d activations", len(newcomers))
+	n.expectTombstoneSources(false)
+}
+
+func TestTableWithoutTheLaterReturnsIsNoSourceOfTombstones(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	n.scheduler.RunFor(2 * time.Second)
+	n.processes[0].Crash()
+	for _, state := range []identity.State{identity.StateJoining, identity.StateActive} {
+		for index := 1; index <= 3; index++ {
+			n.changeState(index, state)
+		}
+		n.scheduler.RunFor(time.Second)
 	}
-	knownbug.Expect(t, "tombstones-given-up", symptom)
+	n.loseTombstonesOfOthers()
+	n.startMember(0)
+	n.expectTombstoneSources(false)
+}
+
+// Member 0 learns of 2 activations, and restarts before its table is current.
+func TestMissedActivationsSurviveARestart(t *testing.T) {
+	n, newcomers := activateWhileAway(t, 3)
+	n.loseTombstonesOfOthers()
+	heal := n.isolate(0)
+	n.startMember(0)
+	for _, newcomer := range newcomers[:2] {
+		n.services[0].storeMembers([]*identity.Member{n.services[newcomer].GetLocalState().Self}, originPulled)
+	}
+	n.services[0].state.requestSave()
+	n.scheduler.RunFor(time.Second)
+	n.restartAfterPowerLoss(0)
+	heal()
+	n.expectTombstoneSources(false)
+}
+
+// Each newcomer has saved its own activation, and no member that of another.
+func TestPowerLossDuringActivationsLeavesASourceOfTombstones(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	newcomers := []int{n.addNewcomer(5), n.addNewcomer(6), n.addNewcomer(7), n.addNewcomer(8)}
+	n.scheduler.RunFor(3 * time.Second)
+	var heals []func()
+	for _, newcomer := range newcomers {
+		heals = append(heals, n.links.Partition(n.keys[newcomer:newcomer+1], slices.Delete(slices.Clone(n.keys), newcomer, newcomer+1)))
+		n.changeState(newcomer, identity.StateActive)
+	}
+	n.scheduler.RunFor(time.Second)
+	for index := range n.services {
+		n.restartAfterPowerLoss(index)
+	}
+	for index, service := range n.services {
+		for _, newcomer := range newcomers {
+			service.storeMembers([]*identity.Member{n.services[newcomer].GetLocalState().Self}, originPulled)
+		}
+		if !service.GetLocalState().MayLackTombstones {
+			t.Fatalf("the table of member %d is not outdated", index)
+		}
+	}
+	for _, heal := range heals {
+		heal()
+	}
+	n.expectTombstoneSources(true)
 }

@@ -88,6 +88,9 @@ func (w *ownRecordWriter) changeSelf(expected *identity.Member, event lifecycle.
 		if signed.State == identity.StateDeparted {
 			w.intent = lifecycle.IntentStayOut
 		}
+		if event == lifecycle.EventActivate && w.publisher.GetLocalState().missedActivations.IsOutdated() { // This table vouches for nothing.
+			w.publisher.updateLocalState(func(localState *LocalState) { localState.addMissedActivation(w.position) })
+		}
 		w.storeSelf(signed)
 		w.views.publishViewWith(stale)
 		return nil

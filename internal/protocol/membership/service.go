@@ -75,6 +75,7 @@ type Service struct {
 	leases       *leaseHolder
 	grants       *leaseGrantor
 	heartbeats   *heartbeater
+	copier       *removalCountCopier
 	collector    *evictionCollector
 	disputes     *disputeResolver
 	confirmer    *confirmer
@@ -110,8 +111,12 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	isNewFounder := s.tableState == lifecycle.TableInitial && s.isFounder[s.position]
+	isTableLost := s.tableState != lifecycle.TableEstablished && !isNewFounder
+	if isTableLost {
+		saved.MissedActivations = nil
+	}
 	s.localState.Store(&LocalState{
-		MayLackTombstones: saved.MayLackTombstones || s.tableState != lifecycle.TableEstablished && !isNewFounder,
+		MayLackTombstones: saved.MayLackTombstones || isTableLost, missedActivations: saved.MissedActivations,
 
 		View: view, Ledger: ledger, Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && view.Self.GetState() == identity.StateActive,
@@ -158,13 +163,17 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 		s.views.refreshView() // The sender may have found that the views differ, although the tables do not.
 		return wire.Handle(request, s.handleCompareMembers)
 	case wire.MethodCompareTombstones:
-		return wire.Handle(request, s.handleCompareTombstones)
+		return wire.Handle(request, func(request *wire.CompareTombstones) transport.Message {
+			return s.handleCompareTombstones(request, s.GetLocalState().HasSupport(s.runtime.Now()))
+		})
 	case wire.MethodConfirmRetirement:
 		return wire.Handle(request, s.retirer.handleConfirm)
 	case wire.MethodGetSnapshot:
 		return wire.Handle(request, s.snapshots.handleGetSnapshot)
 	case wire.MethodExcludeLeases:
 		return wire.Handle(request, s.grants.handleExcludeLeases)
+	case wire.MethodGetMissedRemovals:
+		return wire.Handle(request, s.copier.handleGetMissedRemovals)
 	case wire.MethodConfirmSilence:
 		return wire.Handle(request, s.handleConfirmSilence)
 	case wire.MethodReserveExit:

@@ -36,13 +36,15 @@ func (r *disputeResolver) listSigners(evicted *identity.Member, keys signerKeys,
 }
 
 // countNonSigners returns lease.DisputeTally.NonSignerCount. excluded has the subject, its signers and the members that agree.
-// A member was active at the node's last lease if it was on that panel, and a founder until its first change of state.
+// A member was active at the node's last lease if it was on that panel or is the node, and a founder until its first change of state.
 // It may have been out since if disputed, the evictions of this poll, shows a later record of it.
 func (r *disputeResolver) countNonSigners(disputed []*identity.Member, excluded []placement.Position) (count int) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	for _, member := range r.publisher.GetLocalState().ListPanel(r.position) {
-		wasActive := slices.Contains(r.leases.holder.Basis.Panel, getMemberID(member)) || member.GetRelativeIncarnation() == 0 && member.GetStateSequence() == 0
+	localState, basis := r.publisher.GetLocalState(), r.leases.holder.Basis
+	for _, member := range append(localState.ListPanel(r.position), localState.Self) {
+		isInBasis := slices.Contains(basis.Panel, getMemberID(member)) || member == localState.Self && len(basis.Panel) > 0 && basis.Incarnation == member.Incarnation
+		wasActive := isInBasis || member.GetRelativeIncarnation() == 0 && member.GetStateSequence() == 0
 		hasChanged := slices.ContainsFunc(disputed, func(later *identity.Member) bool {
 			return later.Position() == member.Position() && (later.Incarnation != member.Incarnation || later.GetStateSequence() != member.GetStateSequence())
 		})

@@ -22,7 +22,8 @@ import (
 // maxSilentCount silent members are the most of which any can be short of a lease with the grants of all others.
 var maxSilentCount = quorum.OverOneThird(quorum.PanelSize)
 
-// missedRemovalsByGrantee has an entry for each grantee that has sent a heartbeat with this node's table and tombstones.
+// missedRemovalsByGrantee has an entry for each grantee that has sent a heartbeat with this node's table and tombstones,
+// and those that removalCountCopier has copied.
 type missedRemovalsByGrantee map[placement.Position]lease.MissedRemovals
 
 // addMember counts member, which supersedes previous in the table. previous is nil for an unknown member.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -43,45 +44,62 @@ func (a *activator) listUnanswered(members []*identity.Member) []*identity.Membe
 	})
 }
 
-// findUnevictable returns one of subjects with too few possible signers for an eviction, or nil. Those are the members that stay on its panel
-// once every joining member is active, are confirmed, and find it silent too.
+// findUnevictable returns one of subjects that cannot be evicted in any order, or nil. A subject that can be evicted either returns and signs,
+// or has a successor on the panels of the others.
 func (a *activator) findUnevictable(view *View, subjects []*identity.Member) *identity.Member {
-	const panelSize = quorum.PanelSize // A smaller network relies on a survey.
-	fanout, signerCounts := a.client.NewFanout(transport.ClassControl, controlTimeout), make([]int, len(subjects))
-	candidates := make([][]*identity.Member, len(subjects))
-	for index, subject := range subjects {
-		candidates[index] = slices.DeleteFunc(view.GetMembers(memberview.SelectPanel(view.GetFutureRing(), subject.Position())), func(member *identity.Member) bool {
-			return member.State != identity.StateActive
-		})
-		if !lease.IsEvictableBy(len(candidates[index]), panelSize) {
-			return subject
+	var evictable []placement.Position
+	for len(subjects) > 0 {
+		found := a.listEvictable(view, subjects, evictable)
+		if len(found) == 0 {
+			return subjects[0]
 		}
-	}
-	for index, subject := range subjects {
-		request := wire.Encode(wire.MethodConfirmSilence, &wire.ConfirmSilence{Subject: subject.Position()})
-		for _, member := range candidates[index] {
-			fanout.SendWithID(int32(index), member, request)
-		}
-	}
-	for index, subject := range subjects {
-		for !lease.IsEvictableBy(signerCounts[index], panelSize) {
-			reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
-			if !ok {
-				return subject
-			}
-			if reply.GetStatus() == wire.StatusOK {
-				signerCounts[reply.RequestID]++
-			}
-		}
+		evictable = append(evictable, found...)
+		subjects = slices.DeleteFunc(slices.Clone(subjects), func(subject *identity.Member) bool { return slices.Contains(found, subject.Position()) })
 	}
 	return nil
+}
+
+// listEvictable returns those of subjects that have enough possible signers after the eviction of evicted. Those are the members that are
+// on its panel once every joining member is active too, are confirmed, and find it silent.
+func (a *activator) listEvictable(view *View, subjects []*identity.Member, evicted []placement.Position) (evictable []placement.Position) {
+	const panelSize = quorum.PanelSize // A smaller network relies on a survey.
+	fanout, tallies, polledCount := a.client.NewFanout(transport.ClassControl, controlTimeout), make([]lease.EvictionTally, len(subjects)), 0
+	for index, subject := range subjects {
+		candidates := slices.DeleteFunc(view.GetMembers(memberview.SelectPanelWithout(view.GetFutureRing(), subject.Position(), evicted)), func(member *identity.Member) bool {
+			return member.State != identity.StateActive
+		})
+		if !lease.IsEvictableBy(len(candidates), panelSize) {
+			continue
+		}
+		tallies[index].PanelSize, polledCount = panelSize, polledCount+1
+		panel := view.ListPanel(subject.Position())
+		for _, member := range candidates {
+			request := &wire.ConfirmSilence{Subject: subject.Position(), IsSuccessor: len(evicted) > 0 && !slices.Contains(panel, member)}
+			fanout.SendWithID(int32(index), member, wire.Encode(wire.MethodConfirmSilence, request))
+		}
+	}
+	for len(evictable) < polledCount {
+		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
+		if !ok {
+			break
+		}
+		if reply.GetStatus() != wire.StatusOK {
+			continue
+		}
+		tally, position := &tallies[reply.RequestID], subjects[reply.RequestID].Position()
+		tally.AddVote(slices.Contains(view.ListPanel(position), reply.Peer), 0) // A successor is no witness.
+		if lease.IsEvictableBy(tally.VoteCount, panelSize) && tally.IsQuorum() && !slices.Contains(evictable, position) {
+			evictable = append(evictable, position)
+		}
+	}
+	return evictable
 }
 
 // handleConfirmSilence answers wire.MethodConfirmSilence.
 func (a *activator) handleConfirmSilence(request *wire.ConfirmSilence) transport.Message {
 	localState := a.publisher.GetLocalState()
 	subject := localState.GetMember(request.Subject)
-	if subject == nil || !localState.IsOnPanel(request.Subject) || !a.publisher.hasLease() || localState.IsActivationUnconfirmed {
+	if subject == nil || !request.IsSuccessor && !localState.IsOnPanel(request.Subject) || !a.publisher.hasLease() || localState.IsActivationUnconfirmed {
 		return wire.StatusRefused.NewReply()
 	}
 	if a.newPingRound(localState.View).reachAll([]*identity.Member{subject}) {

@@ -28,6 +28,7 @@ type tableSynchronizer struct {
 	exchanger  *tableExchanger
 	tombstones *tombstonePuller
 	retirer    *retirer
+	copier     *removalCountCopier
 
 	// leasedAt is the LeasedAt of the latest run. Only the heartbeat task uses it.
 	leasedAt sched.Instant
@@ -45,7 +46,10 @@ func (t *tableSynchronizer) startIfDue(replies []panelDigests, panelSize int) {
 	}
 	t.leasedAt = t.publisher.GetLocalState().LeasedAt
 	run := &tableSyncRun{tableSynchronizer: t, leasedAt: t.leasedAt}
-	t.runtime.Go(func() { run.copyAll(replies) })
+	t.runtime.Go(func() {
+		run.copyAll(replies)
+		t.copier.startCopy()
+	})
 }
 
 // tableSyncRun copies what the panel had at the start of the lease from leasedAt.
@@ -76,7 +80,11 @@ func (r *tableSyncRun) copyAll(pending []panelDigests) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.publisher.GetLocalState().LeasedAt == r.leasedAt {
-		r.publisher.updateLocalState(func(localState *LocalState) { localState.IsTableCurrent, localState.missedJoinCount = true, 0 })
+		r.publisher.updateLocalState(func(localState *LocalState) {
+			if localState.IsTableCurrent = true; !localState.missedActivations.IsOutdated() {
+				localState.missedActivations = nil
+			}
+		})
 	}
 }
 

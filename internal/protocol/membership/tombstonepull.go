@@ -85,7 +85,7 @@ func (p *tombstonePuller) finishTombstoneRestore() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.views.flushView()
-	p.publisher.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones = false })
+	p.publisher.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones, localState.missedActivations = false, nil })
 	p.publisher.state.noteChange()
 }
 
@@ -196,7 +196,7 @@ type tombstoneTally struct {
 
 // isConfirmed reports whether the eviction may be stored although its votes do not verify, because its signers have left or are on other panels by now.
 func (t tombstoneTally) isConfirmed() bool {
-	return t.replyCount >= quorum.Majority(t.panelSize) && lease.DisputeTally{AgreeingCount: t.agreeingCount, ObjectingCount: t.objectingCount}.IsConfirmed()
+	return t.replyCount >= quorum.Majority(t.panelSize) && lease.DisputeTally{AgreeingCount: t.agreeingCount, ObjectingCount: t.objectingCount}.HasMajority()
 }
 
 // selectConfirmedEvictions returns those of evicted that the node's panel confirms.

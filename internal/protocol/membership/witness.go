@@ -35,7 +35,7 @@ func (g *leaseGrantor) dropFormerGrantees() {
 	g.sealer.updatePanelsLocked()
 	maps.DeleteFunc(g.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
 	maps.DeleteFunc(g.missedRemovals, func(position placement.Position, _ lease.MissedRemovals) bool {
-		return grantor.FindGrantee(position) == nil
+		return grantor.FindGrantee(position) == nil && !needsMissedRemovals(view, position)
 	})
 }
 
@@ -50,7 +50,7 @@ func (g *leaseGrantor) buildVote(subject *identity.Member) wire.EvictReply {
 	if missed, found := g.missedRemovals[subject.Position()]; found {
 		vote.UnacknowledgedCount = min(vote.UnacknowledgedCount, missed.RevokedCount)
 		if missed.RevokedCount == 0 {
-			vote.MissedOrdinal = uint16(g.countEvictedGrantors(subject.Position(), int(missed.EvictedCount))) + 1
+			vote.MissedOrdinal = uint16(g.countReplacedGrantors(subject.Position(), missed)) + 1
 		}
 	}
 	if grantee := g.grantor.FindGrantee(subject.Position()); grantee != nil {
@@ -70,6 +70,14 @@ const maxKnownEvictionCount = math.MaxUint8 - 1
 
 func (g *grantorState) noteEviction(position placement.Position) {
 	g.latestEvictions = append(g.latestEvictions[max(len(g.latestEvictions)+1-maxKnownEvictionCount, 0):], position)
+}
+
+// countReplacedGrantors bounds the members that subject may count on its panel, and that this node does not. The caller holds mutex.
+func (g *leaseGrantor) countReplacedGrantors(subject placement.Position, missed lease.MissedRemovals) int {
+	if g.grantor.FindGrantee(subject) == nil {
+		return missed.BoundReplacedGrantors()
+	}
+	return g.countEvictedGrantors(subject, int(missed.EvictedCount))
 }
 
 // countEvictedGrantors bounds those of the last missedCount evicted members that would be on the panel of subject. Each has been replaced

@@ -21,6 +21,8 @@ type Basis struct {
 type Reply struct {
 	From                                  MemberID
 	IsGranted, IsLeased, IsEvictionSigned bool
+	// ReachedCount of the PanelSize members of the replier's own panel answer it. Both are 0 if that is unknown.
+	ReachedCount, PanelSize int
 }
 
 // Round counts the replies to one round of heartbeats.
@@ -36,6 +38,7 @@ type Round struct {
 	grants, basisGrants GrantTally
 	replyCount          int
 	isEvictionSigned    bool
+	reach               ReachSample
 }
 
 // GetIncarnation returns the incarnation that the heartbeats carry.
@@ -44,6 +47,7 @@ func (r *Round) GetIncarnation() uint64 { return r.current.Incarnation }
 // AddReply counts reply. Each member of the panel replies at most once.
 func (r *Round) AddReply(reply Reply) {
 	r.replyCount++
+	r.reach.AddPanel(reply.ReachedCount, reply.PanelSize)
 	r.isEvictionSigned = r.isEvictionSigned || reply.IsEvictionSigned
 	if !reply.IsGranted {
 		return
@@ -137,7 +141,8 @@ func (h *Holder) NoteAdoptedRecord(own, adopted *identity.Member) {
 // FinishRound returns the action after round. hasLease is the node's state at now.
 func (h *Holder) FinishRound(round *Round, now sched.Instant, hasLease bool) Action {
 	isPanelReached := round.replyCount >= quorum.Majority(round.grants.PanelSize)
-	if isPanelReached {
+	reach := round.reach
+	if reach.AddPanel(round.replyCount, round.grants.PanelSize); isPanelReached || reach.IsMajority() {
 		h.NotePanelReached(round.SentAt, now)
 	}
 	isRefused := isPanelReached && (round.isEvictionSigned || !hasLease && h.isDisputeOverdue(round))

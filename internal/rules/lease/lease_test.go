@@ -35,7 +35,7 @@ func TestSmallestQuorums(t *testing.T) {
 			t.Errorf("%+v is no quorum, expected one", grants)
 		}
 	}
-	for _, votes := range []EvictionTally{{16, 11, 11, 16}, {16, 13, 6, 16}, {7, 5, 3, 0}, {7, 6, 6, 16}} {
+	for _, votes := range []EvictionTally{{16, 11, 11, 16, 5}, {16, 13, 6, 16, 0}, {16, 15, 6, 16, 2}, {7, 5, 3, 0, 0}, {7, 6, 6, 16, 0}} {
 		if !votes.IsQuorum() {
 			t.Errorf("%+v is no quorum, expected one", votes)
 		}

@@ -13,11 +13,11 @@ type ReplacementTally struct {
 
 // AddVote counts one vote. hasHeard reports that its signer has had the subject's heartbeat. missedCount is negative if it is unknown.
 func (t *ReplacementTally) AddVote(hasHeard bool, missedCount int) {
-	if !hasHeard {
+	if hasHeard {
+		t.granteeCount++
+	} else {
 		t.otherCount++
-		return
 	}
-	t.granteeCount++
 	if missedCount >= 0 {
 		t.missedCounts = append(t.missedCounts, missedCount)
 	}

@@ -23,7 +23,7 @@ func TestEachMissedEvictionDisplacesOneWitness(t *testing.T) {
 			tally.AddVote(true, missedCount)
 		}
 		for range otherCount {
-			tally.AddVote(false, 0)
+			tally.AddVote(false, -1)
 		}
 		if actual := tally.CountWitnesses(); actual != testCase.expected {
 			t.Errorf("%s: CountWitnesses() = %d, expected %d", name, actual, testCase.expected)
@@ -48,5 +48,30 @@ func TestCountedWitnessesLeaveNoHiddenGrant(t *testing.T) {
 		if witnessCount, revokedCount := replacements.CountWitnesses(), hidden.CountRevoked(); (witnessCount > 0) != (revokedCount == 0) {
 			t.Errorf("with %d counts, CountWitnesses() = %d and CountRevoked() = %d, expected exactly one zero", countedCount, witnessCount, revokedCount)
 		}
+	}
+}
+
+// No signer has had a heartbeat. The subject gets the grants of the evicted members that it has missed, and of those that are unaware of the signers.
+func TestCopiedCountsExcludeALease(t *testing.T) {
+	for evictedCount := range quorum.PanelSize + 1 {
+		var replacements ReplacementTally
+		for range quorum.PanelSize {
+			replacements.AddVote(false, MissedRemovals{EvictedCount: uint8(evictedCount)}.BoundReplacedGrantors())
+		}
+		votes := EvictionTally{PanelSize: quorum.PanelSize, VoteCount: quorum.PanelSize, WitnessCount: replacements.CountWitnesses()}
+		grants := GrantTally{PanelSize: quorum.PanelSize, GrantCount: evictedCount + MaxUnawareCount}
+		if votes.IsQuorum() == grants.IsQuorum() {
+			t.Errorf("with %d missed evictions, IsQuorum = %t for both %+v and %+v", evictedCount, votes.IsQuorum(), votes, grants)
+		}
+	}
+}
+
+func TestCopyMissedRemovalsToleratesTwoFalseReports(t *testing.T) {
+	actual := MissedRemovals{EvictedCount: 5, RevokedCount: 1}
+	if copied, isValid := CopyMissedRemovals([]MissedRemovals{{}, actual, {}}); !isValid || copied != actual {
+		t.Errorf("CopyMissedRemovals returned %+v and %t, expected %+v and true", copied, isValid, actual)
+	}
+	if _, isValid := CopyMissedRemovals([]MissedRemovals{{}, {}}); isValid {
+		t.Error("2 reports are valid, expected at least 3")
 	}
 }

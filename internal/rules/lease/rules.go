@@ -55,6 +55,9 @@ type EvictionTally struct {
 	WitnessCount int
 	// KnownPanelSize is the size of that panel according to the subject's last heartbeats, or zero.
 	KnownPanelSize int
+	// RecentlyEvictedCount members of the panel were evicted within a lease duration, and have no successor that withholds its vote.
+	// Their leases have ended, but the subject's may still rest on their leased grants.
+	RecentlyEvictedCount int
 }
 
 // AddVote counts one vote. knownPanelSize is from the last heartbeat that its signer has had from the subject, or zero.
@@ -70,7 +73,7 @@ func (t *EvictionTally) AddVote(isWitness bool, knownPanelSize int) {
 func (t EvictionTally) IsQuorum() bool {
 	knownSize := max(t.KnownPanelSize, t.PanelSize)
 	excludesUnleasedQuorum := t.WitnessCount >= quorum.OverOneThird(knownSize)
-	excludesLeasedQuorum := t.WitnessCount >= quorum.TwoThirds(knownSize) || t.PanelSize-t.VoteCount < quorum.LeasedGrants
+	excludesLeasedQuorum := t.WitnessCount >= quorum.TwoThirds(knownSize) || t.PanelSize-t.VoteCount+t.RecentlyEvictedCount < quorum.LeasedGrants
 	return t.VoteCount >= quorum.TwoThirds(t.PanelSize) && excludesUnleasedQuorum && excludesLeasedQuorum
 }
 

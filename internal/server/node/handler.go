@@ -30,7 +30,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.StatusUnknownPeer.NewReply()
 	}
 	switch method {
-	case wire.MethodEvict, wire.MethodReserveExit, wire.MethodExcludeLeases, wire.MethodConfirmSilence:
+	case wire.MethodEvict, wire.MethodReserveExit, wire.MethodExcludeLeases, wire.MethodConfirmSilence, wire.MethodGetMissedRemovals:
 		return n.membership.HandleRequest(senderKey, request)
 	case wire.MethodAnnounceStatements:
 		return wire.Handle(request, func(header *wire.AnnounceStatements) transport.Message {

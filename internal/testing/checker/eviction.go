@@ -2,16 +2,9 @@ package checker
 
 import (
 	"context"
-	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"time"
-)
-
-// The panel that evicts a member, as docs/protocol.md defines it.
-const (
-	panelSize         = 16
-	maxAbstainerCount = 3
 )
 
 // Eviction bounds the time at which a destroyed node left the groups.
@@ -56,36 +49,17 @@ func (t *timeline) isAwaitingEviction(node Hash, since time.Time) bool {
 	return isDestroyed && eviction.End.After(since)
 }
 
-// listPanel returns the panel of subject at now.
-func (t *timeline) listPanel(subject Hash, now time.Time) (panel []Hash) {
-	var members []Node
+// countOtherMembers returns the number of members other than subject at now, without those that are destroyed.
+func (t *timeline) countOtherMembers(subject Hash, now time.Time) (count int) {
 	for position, node := range t.nodes {
-		isPresent := !t.hasDeparted(position, now) || t.isAwaitingEviction(position, now.Add(-t.header.getDepartureTimeout()))
-		if isPresent && position != subject && !node.JoinedAt.After(now) {
-			members = append(members, Node{Position: position})
+		if position != subject && !node.JoinedAt.After(now) && !t.hasDeparted(position, now) {
+			count++
 		}
 	}
-	ring := newLayout(members)
-	for index := range byte(panelSize) {
-		panel = append(panel, ring.findNearest(sha256.Sum256(append(subject[:], index+1)), 1, func(node Hash) bool { return !slices.Contains(panel, node) })...)
-	}
-	return panel
+	return count
 }
 
-// isEvictable reports whether enough of the panel of subject have been able to sign its eviction for the departure timeout before now.
-// A signer must have voted for another departure timeout before that, and a group of members must remain.
-func (t *timeline) isEvictable(subject Hash, now time.Time) bool {
-	panel, window := t.listPanel(subject, now), Interval{now.Add(-2 * t.header.getDepartureTimeout()), now}
-	signerCount := 0
-	for _, member := range panel {
-		if slices.ContainsFunc(t.voting[member], func(span Interval) bool { return span.contains(window) }) {
-			signerCount++
-		}
-	}
-	return signerCount >= groupSize && 3*signerCount >= 2*len(panel) && len(panel)-signerCount <= maxAbstainerCount
-}
-
-// checkEvictions judges that no destroyed node is a member after 30 scaled minutes, unless too much of its panel cannot sign (P7).
+// checkEvictions judges that no destroyed node is a member after 30 scaled minutes, unless under a group of others would remain (P7).
 func (j *judge) checkEvictions() {
 	var longestDelay time.Duration
 	for _, fault := range j.history.Faults {
@@ -96,15 +70,12 @@ func (j *judge) checkEvictions() {
 			}
 			longestDelay = max(longestDelay, eviction.Start.Sub(fault.Start))
 			deadline := fault.Start.Add(j.header.getReclaimTimeout())
-			now := deadline
-			for now.Before(eviction.Start) && !j.isEvictable(node, now) {
-				now = now.Add(sampleInterval)
-			}
-			if isOverdue := now.Before(eviction.Start); !isOverdue && deadline.Before(eviction.Start) {
+			// Newcomers that complete the group get the same time.
+			otherCount := max(j.countOtherMembers(node, deadline), j.countOtherMembers(node, eviction.Start.Add(-j.header.getReclaimTimeout())))
+			if isLate := deadline.Before(eviction.Start); isLate && otherCount < groupSize {
 				j.report.countUnjudged(promiseCatchUp)
-			} else if j.report.countCheck(promiseCatchUp, isOverdue) {
-				j.report.addViolation(promiseCatchUp, "%s was destroyed at %s and is still a member at %s, although its panel can evict it",
-					j.getName(node), formatTime(fault.Start), formatTime(now))
+			} else if j.report.countCheck(promiseCatchUp, isLate) {
+				j.report.addViolation(promiseCatchUp, "%s was destroyed at %s and is still a member at %s", j.getName(node), formatTime(fault.Start), formatTime(eviction.Start))
 			}
 		}
 	}

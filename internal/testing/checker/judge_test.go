@@ -90,9 +90,8 @@ func (r *testRun) evictLate(second float64) {
 	r.getFinalDisk(7).Keys, r.getFinalDisk(7).Scan.Keys = []Hash{r.key}, []Hash{r.key}
 }
 
-// returnSuccessor pauses 3 of the panel of nodes[2] until second 80, and has its successor return from a later pause without the record.
+// returnSuccessor has the successor of nodes[2] return from a pause without the record.
 func (r *testRun) returnSuccessor() {
-	r.addFault(EffectPaused, 70, 80, r.nodes[8], r.nodes[9], r.nodes[7])
 	r.addFault(EffectPaused, 85, 88, r.nodes[7])
 	r.Inventories = append(r.Inventories, Inventory{Interval: getTestInterval(89, 90), Node: r.nodes[7], Source: SourceReturn, ReturnedAt: getTestTime(88)})
 }
@@ -285,10 +284,9 @@ func TestJudge(t *testing.T) {
 		{"eviction in time", func(r *testRun) { r.evictLate(74) }, ""},
 		{"late eviction", func(r *testRun) { r.evictLate(76) }, "P7"},
 		{"late eviction with 2 paused signers", func(r *testRun) { r.evictLate(76); r.addFault(EffectPaused, 60, 65, r.nodes[8:]...) }, "P7"},
-		{"late eviction with too few signers", func(r *testRun) { r.evictLate(84); r.addFault(EffectPaused, 60, 65, r.nodes[7:]...) }, ""},
+		{"late eviction with too few signers", func(r *testRun) { r.evictLate(84); r.addFault(EffectPaused, 60, 65, r.nodes[7:]...) }, "P7"},
 		{"late eviction after the signers' return", func(r *testRun) { r.evictLate(99); r.addFault(EffectPaused, 60, 65, r.nodes[7:]...) }, "P7"},
-		{"successor votes without the record before the eviction", func(r *testRun) { r.evictLate(95); r.returnSuccessor() }, ""},
-		{"successor votes without the record after the eviction", func(r *testRun) { r.evictLate(84); r.returnSuccessor() }, "P7"},
+		{"successor votes without the record after the eviction", func(r *testRun) { r.evictLate(74); r.returnSuccessor() }, "P7"},
 		{"member that never votes", func(r *testRun) { r.Settlement.NotVoting = r.nodes[1:2] }, "P7"},
 		{"wiped member that never catches up", func(r *testRun) { r.getFinalDisk(2).Keys = nil; r.addFault(EffectDataLost, 85, 86, r.nodes[2]) }, "P7"},
 	} {
@@ -306,6 +304,18 @@ func TestJudge(t *testing.T) {
 				t.Errorf("violated promises = %q, expected %q:\n%s", actual, testCase.expected, report)
 			}
 		})
+	}
+}
+
+// The record is not in the successor's range before the eviction, so only the late eviction is a violation.
+func TestSuccessorIsNotAccusedBeforeALateEviction(t *testing.T) {
+	for evictedAt, expected := range map[float64]int{95: 1, 84: 2} {
+		run := newTestRun()
+		run.evictLate(evictedAt)
+		run.returnSuccessor()
+		if report := Judge(run.History, run.logs, 0); report.Verdicts[promiseCatchUp].ViolationCount != expected {
+			t.Errorf("with an eviction at second %v, expected %d violations of P7:\n%s", evictedAt, expected, report)
+		}
 	}
 }
 

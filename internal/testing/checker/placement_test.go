@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"crypto/sha256"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -61,24 +60,5 @@ func TestParseKeyList(t *testing.T) {
 	}
 	if _, err := parseKeyList([]byte("error: no store")); err == nil {
 		t.Error("parseKeyList accepted text that is not a key")
-	}
-}
-
-func TestPanelHasTheNearestFreeMemberOfEachPoint(t *testing.T) {
-	history := &History{}
-	for index := range byte(40) {
-		history.Nodes = append(history.Nodes, Node{Position: sha256.Sum256([]byte{index})})
-	}
-	subject, free := history.Nodes[0].Position, slices.Clone(history.Nodes[1:])
-	panel := newTimeline(history).listPanel(subject, getTestTime(0))
-	for index := range byte(panelSize) {
-		point := Hash(sha256.Sum256(append(subject[:], index+1)))
-		slices.SortFunc(free, func(a, b Node) int {
-			return compareHashes(measureDistance(point, a.Position), measureDistance(point, b.Position))
-		})
-		if panel[index] != free[0].Position {
-			t.Errorf("point %d selects %s, expected %s", index+1, panel[index], free[0].Position)
-		}
-		free = free[1:]
 	}
 }

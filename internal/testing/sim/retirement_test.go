@@ -193,8 +193,22 @@ func TestNewcomersEvictALostMemberInAnAgedNetwork(t *testing.T) {
 	})
 }
 
-// Every member that has had a heartbeat from the lost one forgets that. It could then be running behind a partition, with the grants of retired members.
-func TestKnownBugLostMemberOutlastsItsGrantors(t *testing.T) {
+// loseMemberAndGrantors destroys a member of an aged network, applies removeGrantors to all others, and returns an error unless it is evicted in time.
+func (f *guardFixture) loseMemberAndGrantors(removeGrantors func(f *guardFixture, grantors []*member)) error {
+	f.ageNetwork(4 * waveCount)
+	lost := f.members[0]
+	f.destroyMember(lost)
+	deadline := f.scheduler.Now() + 3*f.networkFile.DepartureTimeout()
+	removeGrantors(f, slices.Clone(f.members[1:]))
+	f.sleep(deadline - f.scheduler.Now())
+	if f.getKnownState(f.members[len(f.members)-1], lost) == identity.StateActive {
+		return fmt.Errorf("%v is active 3 departure timeouts after its loss, expected an eviction", lost)
+	}
+	return nil
+}
+
+// Every member that has had a heartbeat from the lost one goes, or forgets that.
+func TestLostMemberIsEvictedWithoutItsGrantors(t *testing.T) {
 	t.Parallel()
 	for name, removeGrantors := range map[string]func(f *guardFixture, grantors []*member){
 		"they leave": func(f *guardFixture, grantors []*member) {
@@ -217,19 +231,33 @@ func TestKnownBugLostMemberOutlastsItsGrantors(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runKnownBug(t, "lost-members-stay-active", 9, func(f *guardFixture) error {
-				f.ageNetwork(4 * waveCount)
-				lost := f.members[0]
-				f.destroyMember(lost)
-				removeGrantors(f, slices.Clone(f.members[1:]))
-				f.sleep(6 * f.networkFile.DepartureTimeout())
-				state := f.getKnownState(f.members[len(f.members)-1], lost)
-				f.revokeMembers([]*member{lost})
-				if f.checkConvergence(); state == identity.StateActive {
-					return fmt.Errorf("%v is active until its revocation, expected an eviction", lost)
-				}
-				return nil
+			runGuardTest(t, "script", 9, func(f *guardFixture) {
+				err := f.loseMemberAndGrantors(removeGrantors)
+				f.require(err == nil, "%v", err)
+				f.checkConvergence()
 			})
 		})
 	}
+}
+
+// Only 2 members keep the counts of the lost one, which could then be running behind a partition, with the grants of retired members.
+func TestKnownBugLostMemberOutlastsItsGrantors(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "lost-members-stay-active", 9, func(f *guardFixture) error {
+		symptom := f.loseMemberAndGrantors(func(f *guardFixture, grantors []*member) {
+			for _, m := range grantors[2:] {
+				f.wipeDisk(m)
+			}
+			for _, m := range grantors[2:] {
+				f.startNode(m)
+			}
+		})
+		f.sleep(3 * f.networkFile.DepartureTimeout())
+		if f.getKnownState(f.members[1], f.members[0]) != identity.StateActive {
+			return nil
+		}
+		f.revokeMembers(f.members[:1])
+		f.checkConvergence()
+		return symptom
+	})
 }

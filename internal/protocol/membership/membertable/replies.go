@@ -95,11 +95,11 @@ func (t *Table) ListEntries(buckets []uint8) (entries []*Entry) {
 }
 
 // HandleCompareTombstones answers wire.MethodCompareTombstones.
-func (t *Table) HandleCompareTombstones(request *wire.CompareTombstones) transport.Message {
+func (t *Table) HandleCompareTombstones(request *wire.CompareTombstones, hasSupport bool) transport.Message {
 	if request.Depth >= MaxPrefixDepth || len(request.Positions) > TombstonePageSize {
 		return wire.StatusMalformed.NewReply()
 	}
-	var reply wire.CompareTombstonesReply
+	reply := wire.CompareTombstonesReply{HasSupport: hasSupport}
 	if len(request.Positions) > 0 {
 		for _, position := range request.Positions {
 			reply.Versions = append(reply.Versions, computeVersion(t.FindMember(position)))

@@ -101,7 +101,9 @@ func (s *SharedTable) HandleRequest(replier *identity.Member, request transport.
 			return wire.Encode(wire.StatusOK, new(s.table.CompareMembers(header)))
 		})
 	case wire.MethodCompareTombstones:
-		return wire.Handle(request, s.table.HandleCompareTombstones)
+		return wire.Handle(request, func(request *wire.CompareTombstones) transport.Message {
+			return s.table.HandleCompareTombstones(request, false)
+		})
 	case wire.MethodGossip:
 		return wire.Handle(request, s.handleGossip)
 	}

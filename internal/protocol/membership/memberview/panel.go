@@ -102,6 +102,11 @@ func SelectPanel(active *placement.Ring, subject placement.Position) []placement
 	return selectPanel(active, subject, 1, nil)
 }
 
+// SelectPanelWithout is SelectPanel after the departure of excluded.
+func SelectPanelWithout(active *placement.Ring, subject placement.Position, excluded []placement.Position) []placement.Position {
+	return selectPanel(active, subject, 1, func(position placement.Position) bool { return !slices.Contains(excluded, position) })
+}
+
 // ComputeActiveDigest covers the positions of the active members.
 func (v *View) ComputeActiveDigest() wire.Version {
 	hash := sha256.New()

@@ -109,6 +109,8 @@ type State struct {
 	Seal              *Seal               `cbor:"50,keyasint,omitempty"`
 	// MayLackTombstones is that of membership.LocalState. It is optional in version 5, whose earlier readers skip it.
 	MayLackTombstones bool `cbor:"51,keyasint,omitempty"`
+	// MissedActivations is a lifecycle.MissedActivations, and optional in the same way.
+	MissedActivations []placement.Position `cbor:"57,keyasint,omitempty"`
 }
 
 type version2Grantee struct {
