@@ -5,7 +5,6 @@
 - **Cause.** A node that the gateway no longer listed counted as a leaver, unless an earlier fetch had seen its eviction.
 - **Fix.** Before it reports that, the fetch looks the node up in the directory's network logs. If one has its departure, and no notary last had it leaving, it was evicted.
 - **Rejected.** A notice for every unlisted node would hide the loss of a leaver's log.
-- **Limit.** A member that crashes during its leave, and is retired before the next audit, still gets the error, which says that it may have been evicted.
 - **Cost.** A fetch with such a node reads the directory's network logs once more, without signature checks.
 - **Test.** `TestRetiredEvictionIsNoLostLeave`.
 
@@ -16,6 +15,15 @@
 - **Cause.** Notaries read their tables every 150 s, so a shorter leave had no leaving entry. Nor had one while they were down.
 - **Fix.** A notary writes a leaving entry before the absent one of a member that has left. The fetch needs a log with the departure itself.
 - **Rejected.** To keep the error whenever a head is missing would accuse every evicted member that pruned after the last audit.
-- **Limits.** A log of aa26e3ce still has no entry for a short leave. An eviction between two logs of every notary gets the error.
 - **Cost.** One more entry per short leave: 38 bytes, and 4 per ring if there are several.
-- **Tests.** `TestEveryLeaveHasALeavingEntry`, `TestDepartureThatNoNotaryHasRecordedIsNoEviction`, and `TestKnownBugShortLeaveUnderOldNotariesCountsAsAnEviction` for the first limit.
+- **Tests.** `TestEveryLeaveHasALeavingEntry`, `TestDepartureThatNoNotaryHasRecordedIsNoEviction`.
+
+## The cause of a departure was still inferred
+
+- **Found by** the same model, and by reading.
+- **Symptoms.** A short leave under notaries of aa26e3ce still passed for an eviction. An eviction during a leave, or between two logs of every notary, failed every later fetch.
+- **Cause.** The fetch inferred an eviction from the lack of a leaving entry.
+- **Fix.** A notary states each eviction, as a repeated absent entry, and starts each log with the departures in its table. The fetch requires that the member's last observation, by date and over all notaries, is an eviction. Otherwise it fails, and says that it cannot tell.
+- **Rejected.** A fifth state needs format 2, which the verifiers of aa26e3ce refuse. No earlier notary repeats an absent entry, and both earlier verifiers ignore it. One verdict for each notary lets a departed notary's old entry outweigh later ones.
+- **Cost.** An eviction that only notaries of aa26e3ce saw, and that is retired before the next fetch, fails the fetch as it does with aa26e3ce. Each log has 2 entries for each tombstone: 1.7 MB for 5,000 on 32 rings, by arithmetic. `network recover` now also compares those members with the ledger.
+- **Tests.** The cases "departure without a cause" and "eviction during a leave" of `TestRetiredEvictionIsNoLostLeave`, `TestEachDepartureIsRecordedOnceWithItsCause`, `TestLastObservationOfAnyNotaryDecidesTheCauseOfADeparture`.

@@ -2,7 +2,7 @@ package mutation
 
 func init() {
 	const restart, current, verify = "storage/networklog/restart.go", "storage/prunelog/currentlogs.go", "storage/prunelog/verify.go"
-	const networkLogs, withheld = "cli/logaudit/networklogs.go", "storage/prunelog/withheld.go"
+	const networkLogs, evictions, withheld = "cli/logaudit/networklogs.go", "storage/networklog/evictions.go", "storage/prunelog/withheld.go"
 	detectByCase := func(name string) detector {
 		return detectByTest("storage/prunelog", "TestVerifyNotarizedLog/"+name+" rings 1")
 	}
@@ -29,13 +29,16 @@ func init() {
 			{networkLogs, "!notary.listing.IsNotaryStopped && ", ""},
 		}},
 		{"lost leave counts as an eviction", detectByTest("cli/logaudit", "TestRetiredEvictionIsNoLostLeave"), []edit{
-			{networkLogs, "previous == networklog.StateJoining", "previous == networklog.StateLeaving"},
+			{evictions, "state != StateAbsent || isAbsent[position]", "true"},
 		}},
 		{"unrecorded departure counts as an eviction", detectByTest("cli/logaudit", "TestDepartureThatNoNotaryHasRecordedIsNoEviction"), []edit{
-			{networkLogs, "previous == networklog.StateJoining", "previous == networklog.StateAbsent"},
+			{evictions, "|| isAbsent[position]", "|| len(isAbsent) == 0"},
+		}},
+		{"the first observation decides", detectByTest("cli/logaudit", "TestLastObservationOfAnyNotaryDecidesTheCauseOfADeparture"), []edit{
+			{evictions, "date.After(latest[position].Date)", "latest[position].Date.IsZero()"},
 		}},
 		{"short leave has no leaving entry", detectByTest("server/notary", "TestEveryLeaveHasALeavingEntry"), []edit{
-			{"server/notary/openlog.go", "next.State == identity.StateDeparted &&", "false &&"},
+			{"server/notary/openlog.go", "previous.GetState() != identity.StateLeaving", "false"},
 		}},
 		{"recovery reads the log of another notary", detectByTest("cli/logaudit", "TestLoggedMembersComeFromTheLatestOwnLog"), []edit{
 			{networkLogs, "id.Notary != l.PublicKey", "id.StartedAt < 0"},

@@ -86,9 +86,13 @@ func TestRetiredEvictionIsNoLostLeave(t *testing.T) {
 		states      []networklog.State
 		expectedErr error
 	}{
-		"eviction":                {[]networklog.State{active, absent}, nil},
-		"eviction after a rejoin": {[]networklog.State{leaving, absent, active, absent}, nil},
+		"eviction":                {[]networklog.State{active, absent, absent}, nil},
+		"eviction after a rejoin": {[]networklog.State{leaving, absent, active, absent, absent}, nil},
+		"eviction during a leave": {[]networklog.State{active, leaving, absent, absent}, nil},
 		"leave":                   {[]networklog.State{active, leaving, absent}, ErrDiscarded},
+		"leave after a return":    {[]networklog.State{active, absent, absent, leaving, absent}, ErrDiscarded},
+		// A notary of aa26e3ce writes this for an eviction, and for a leave between two checkpoints.
+		"departure without a cause": {[]networklog.State{active, absent}, ErrDiscarded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
@@ -15,5 +16,21 @@ func TestDepartureThatNoNotaryHasRecordedIsNoEviction(t *testing.T) {
 	// The next log has an absent entry for a member whose head arrives after its departure.
 	if _, reported := newChangingNetwork([]networklog.State{networklog.StateAbsent}).fetchInto(t, directory); !errors.Is(reported, errNoLastLeave) {
 		t.Errorf("the fetch reported %v, expected %v", reported, errNoLastLeave)
+	}
+}
+
+// The other notary's log follows or precedes all entries of the running one's, which ends with an eviction.
+func TestLastObservationOfAnyNotaryDecidesTheCauseOfADeparture(t *testing.T) {
+	for startedAt, expectedErr := range map[int64]error{0: nil, 100: errNoLastLeave} {
+		directory, otherKey := t.TempDir(), newTestNode(0x91).key
+		writeFile(t, filepath.Join(directory, marker{kind: markerPending, position: silentPruner.Position}.formatName()), nil)
+		encoder := networklog.NewEncoder(testNetwork.Authority, otherKey, identity.Delegation{}, startedAt)
+		encoder.AddMember(testPruner.certificate, networklog.StateActive)
+		encoder.AddMember(testPruner.certificate, networklog.StateAbsent)
+		writeFile(t, filepath.Join(directory, formatLogName(otherKey.Public(), startedAt)), encoder.SignCheckpoint(0).Content)
+		network := newChangingNetwork([]networklog.State{networklog.StateAbsent, networklog.StateAbsent})
+		if _, reported := network.fetchInto(t, directory); !errors.Is(reported, expectedErr) {
+			t.Errorf("with a log that starts at %d the fetch reported %v, expected %v", startedAt, reported, expectedErr)
+		}
 	}
 }

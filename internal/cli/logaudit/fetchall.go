@@ -103,7 +103,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	copies, census := findCopies(members, report)
 	census.Unconfirmed = checkUnknownMembers(members, report)
 	census.NotaryCount = len(notaries)
-	readEvictions := sync.OnceValues(m.readLoggedEvictions)
+	readObservations := sync.OnceValues(m.readLastObservations)
 	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
 	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {
@@ -126,8 +126,8 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			remote := &assembledLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
 			next, err := m.fetchNode(ctx, remote)
 			if errors.Is(err, errNoLastLeave) && !node.isListed {
-				isEvicted, readErr := readEvictions()
-				if err = errors.Join(err, readErr); isEvicted[position] {
+				observations, readErr := readObservations()
+				if err = errors.Join(err, readErr); observations[position].IsEviction {
 					remote.node.hasLeft, remote.node.marker.kind = false, markerExcluded
 					next, err = m.fetchNode(ctx, &assembledLog{gateway: gateway, mirror: m, node: remote.node, maxIncarnation: math.MaxUint64})
 					mutex.Lock()
@@ -184,7 +184,7 @@ func (n auditedNode) hasOwnCopy() bool {
 func (n auditedNode) describeFailure(err error) error {
 	err = fmt.Errorf("node %s: %w", n.marker.position, err)
 	if !n.isListed && n.hasLeft {
-		err = fmt.Errorf("%w; the gateway no longer lists the node, which may have been evicted instead", err)
+		err = fmt.Errorf("%w; the gateway no longer lists the node, which may have been evicted instead, but no network log records that", err)
 	}
 	for _, address := range n.copies {
 		if address.Kept != nil {

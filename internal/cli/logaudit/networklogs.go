@@ -160,43 +160,24 @@ func (m *Mirror) synchronizeNetworkLogs(
 	}
 }
 
-// readLoggedEvictions returns the members whose departure a notary has recorded in the mirror's network logs, and that no notary last had leaving.
-// A departure between two logs may have been a leave.
-func (m *Mirror) readLoggedEvictions() (map[placement.Position]bool, error) {
+// readLastObservations returns the last observation of each member in the mirror's network logs.
+func (m *Mirror) readLastObservations() (map[placement.Position]networklog.Observation, error) {
 	entries, err := os.ReadDir(m.directory)
 	if err != nil {
 		return nil, err
 	}
-	type observation struct {
-		notary identity.PublicKey
-		member placement.Position
-	}
-	// lastStates has the last state of a present member, or StateAbsent if the same log continues with an eviction or a revocation.
-	lastStates := map[observation]networklog.State{}
-	for _, entry := range entries { // The names of one notary's logs ascend with their starts.
-		id, isValid := networklog.ParseFileName(entry.Name())
-		if !isValid {
+	latest := map[placement.Position]networklog.Observation{}
+	for _, entry := range entries {
+		if _, isValid := networklog.ParseFileName(entry.Name()); !isValid {
 			continue
 		}
 		content, err := os.ReadFile(filepath.Join(m.directory, entry.Name()))
 		if err != nil {
 			return nil, err
 		}
-		previousStates := map[placement.Position]networklog.State{}
-		for position, state := range networklog.WalkStates(content) {
-			if previous := previousStates[position]; state != networklog.StateAbsent || previous == networklog.StateJoining || previous == networklog.StateActive {
-				lastStates[observation{id.Notary, position}] = state
-			}
-			previousStates[position] = state
-		}
+		networklog.MergeObservations(latest, content)
 	}
-	isEvicted := map[placement.Position]bool{}
-	for key, state := range lastStates {
-		if _, isKnown := isEvicted[key.member]; state == networklog.StateLeaving || state == networklog.StateAbsent && !isKnown {
-			isEvicted[key.member] = state == networklog.StateAbsent
-		}
-	}
-	return isEvicted, nil
+	return latest, nil
 }
 
 // fetchNetworkLog downloads the bytes of listed that the mirror lacks. If they do not continue its copy, it keeps that,

@@ -25,7 +25,7 @@ type openLog struct {
 	startedAt, observedAt, rotateAt sched.Instant
 	// checkpointTime is the time of the last checkpoint, and changeTime that of the last one with other entries.
 	checkpointTime, changeTime time.Duration
-	// members has the present members as last recorded, in ascending order of position.
+	// members has the table as last recorded, in ascending order of position.
 	members []*identity.Member
 	// isEnding makes a checkpoint due, which shows until when the notary has observed the table.
 	isEnding bool
@@ -37,12 +37,12 @@ func (l *openLog) canContinue(now sched.Instant, tolerance time.Duration) bool {
 	return now.Sub(l.observedAt) <= tolerance && now < l.rotateAt && l.size < l.maxSize
 }
 
-// recordMembers adds an entry for each member of table, which is ascending and which it modifies, that has changed.
+// recordMembers adds an entry for each member of table, which is ascending and which it keeps, that has changed.
 func (l *openLog) recordMembers(table []*identity.Member) {
 	recorded := l.members
 	for _, member := range table {
 		for len(recorded) > 0 && recorded[0].Position().Compare(member.Position()) < 0 {
-			l.encoder.AddMember(recorded[0].Certificate, networklog.StateAbsent)
+			l.recordRemoval(recorded[0])
 			recorded = recorded[1:]
 		}
 		var previous *identity.Member
@@ -53,23 +53,42 @@ func (l *openLog) recordMembers(table []*identity.Member) {
 		case previous == member:
 		case member.IsPresent():
 			l.recordChange(previous, member)
-		case previous != nil:
+		default:
 			l.recordDeparture(previous, member)
 		}
 	}
 	for _, member := range recorded {
-		l.encoder.AddMember(member.Certificate, networklog.StateAbsent)
+		l.recordRemoval(member)
 	}
-	l.members = slices.DeleteFunc(table, func(member *identity.Member) bool { return !member.IsPresent() })
+	l.members = table
 }
 
-// recordDeparture adds the entries that lead from previous to next, which is not present. Auditors tell a leave from an eviction
-// by its leaving entry, so a leave that has begun and ended since previous gets one too.
-func (l *openLog) recordDeparture(previous, next *identity.Member) {
-	if next.State == identity.StateDeparted && previous.State != identity.StateLeaving {
-		l.encoder.AddMember(previous.Certificate, networklog.StateLeaving)
+// recordRemoval adds an absent entry for previous if it is present. Its record has been removed from the table.
+func (l *openLog) recordRemoval(previous *identity.Member) {
+	if previous.IsPresent() {
+		l.encoder.AddMember(previous.Certificate, networklog.StateAbsent)
 	}
-	l.encoder.AddMember(previous.Certificate, networklog.StateAbsent)
+}
+
+// recordDeparture adds the entries that lead from previous, which may be nil, to next, which is not present.
+// Once a snapshot has retired next, only these tell auditors a leave from an eviction, so they also cover a departure
+// that precedes the log or follows a missed return. No snapshot retires a revocation.
+func (l *openLog) recordDeparture(previous, next *identity.Member) {
+	hasLeft := next.State == identity.StateDeparted
+	switch {
+	case previous != nil && !previous.IsPresent() && previous.Incarnation == next.Incarnation && (previous.State == identity.StateDeparted) == hasLeft:
+	case next.State == identity.StateRevoked:
+		if previous != nil {
+			l.recordRemoval(previous)
+		}
+	case hasLeft:
+		if previous == nil || previous.GetState() != identity.StateLeaving {
+			l.encoder.AddMember(next.Certificate, networklog.StateLeaving)
+		}
+		l.encoder.AddMember(next.Certificate, networklog.StateAbsent)
+	default:
+		l.encoder.AddEviction(next.Certificate)
+	}
 }
 
 // recordArrivals adds an entry for each member of table, which is ascending, that can be in a group although its last entry rules that out.
@@ -98,8 +117,11 @@ func mayBeInGroup(member *identity.Member) bool {
 	return member.IsPresent() && member.State != identity.StateLeaving
 }
 
-// recordChange adds the entries that lead from previous, which is nil for an absent member, to next.
+// recordChange adds the entries that lead from previous, which may be nil, to next, which is present.
 func (l *openLog) recordChange(previous, next *identity.Member) {
+	if previous != nil && !previous.IsPresent() {
+		previous = nil
+	}
 	var recordedReach record.RangeSet
 	isInterrupted := previous != nil && mayHaveLostReach(previous, next)
 	if isInterrupted && next.State == identity.StateActive { // An activation alone would continue the takeovers.
