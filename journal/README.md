@@ -582,7 +582,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K136: a slow disk read for requests that had expired](bugs/k136-expired-requests-reach-the-disk.md)
 - [K137: a blocked cell failed `/readyz`, and an alarm advised to write off a slow member](bugs/k137-blocked-cell-and-early-advice.md)
 - [Tests and benchmarks left their nodes' files in /dev/shm](bugs/boot-markers-left-behind.md)
-- [Open: a pruner's crash leaves its last deletions unverified](bugs/crashed-pruner-leaves-groups-unverified.md)
+- [A pruner's crash left its last deletions unverified](bugs/crashed-pruner-leaves-groups-unverified.md)
 - [`TestFreedSpaceReturnsToFilesystem` failed now and then on btrfs](bugs/flaky-freed-space-on-btrfs.md)
 - [An invited node's network file trusted revoked notaries](bugs/invited-node-lacks-revocations.md)
 - [A kept answer hid the last copy of a record](bugs/kept-answers-hide-a-copy.md)

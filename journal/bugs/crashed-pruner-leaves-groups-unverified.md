@@ -1,8 +1,22 @@
-# Open: a pruner's crash leaves its last deletions unverified
+# A pruner's crash left its last deletions unverified
 
 - **Found by** a model that did not write the code, as a case that the checker excused and P5 did not. It is reproduced in the simulator.
-- **Symptom.** A pruner crashes just after a deletion, and returns 4 departure timeouts later. Every notary ran throughout, and the deletion stays unverified.
-- **Cause.** Only a recorded head shows an auditor by when a deletion was made, and the head follows within a departure timeout. After 3 of them, the proofs count as stale.
-- **Rejected, by reading.** Recording the intent before the deletion: pruning would wait for a notary, and an intent does not show when the decision was made. A longer limit for stale proofs: a pruner could then use an old group's proofs, and feign a crash.
-- **Not tried.** Reporting each head at once. That shortens the exposure from minutes to seconds, at one report for each batch.
-- **Test.** `TestKnownBugCrashOfAPrunerLeavesGroupsUnverified`. The checker's note on groups counts such deletions.
+- **Symptom.** A pruner crashes just after a deletion, and returns 4 departure timeouts (*T*) later. Every notary ran throughout, and the deletion stays unverified.
+- **Cause.** Only a recorded head shows an auditor by when a deletion was made, and the pruner kept it to itself for up to 1.25*T*. After 3*T*, the proofs count as stale.
+- **Fix.** The pruner sends each new head at once to its collector, or below 64 members to the notaries. The receiver keeps the latest, and forwards it after 1.5*T* unless the pruner's own report has passed. The checker again reports a violation for a crash or pause from 1 s after the decision.
+- **Safety.** No rule of the verifiers changed (A7). The head is signed and durable, and any collector could already delay or drop it. The request runs in its own task after the outcome, so nothing waits for it (A8).
+- **Cost.** One signature and one request per batch, or one per notary below 64 members, with one round at a time. A notary gets no further head unless a pruner fails. A collector of aa26e3ce refuses the method, and holds nothing. The deletions of a member that never returns now count as lost, where the audit did not see them.
+- **Tests.** `TestCrashOfAPrunerKeepsGroupsVerified`, `TestReportedHeadIsNotForwardedAgain`, and the "killed" cases of the checker's judge. `TestCleanStopReportsTheHead` now drops the new requests, which would hide a missing report.
+
+## Rejected, by reading
+
+| Option | Why not |
+| --- | --- |
+| Report each head to the notaries at once | A cell's pruning has many batches, and the notaries' budget is one head per member and *T*. |
+| Record the intent before the deletion | Pruning would wait for a notary. |
+| Send the head before its fsync | A power loss would make an honest member fail audits. |
+| Accept stale proofs of an evicted pruner if its group is right both at the proofs and at the head | It verifies proofs of any age, and fails wherever the group has changed meanwhile. |
+
+## Still open
+
+A crash between the outcome's fsync and the arrival of the request, or a failure of both the pruner and the holder. Only a deletion that waits for another member would exclude the first. `TestKnownBugCrashBeforeAHeadIsHeldLeavesGroupsUnverified` shows it.

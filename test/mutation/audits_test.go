@@ -55,6 +55,12 @@ func init() {
 		{"clean stop reports no head", detectByTest("testing/sim", "TestCleanStopReportsTheHead"), []edit{
 			{"server/node/stop.go", "n.notary.Reporter.Flush()", ""},
 		}},
+		{"held head is not forwarded", detectByTest("testing/sim", "TestCrashOfAPrunerKeepsGroupsVerified"), []edit{
+			{"server/notary/heldheads.go", "c.addHead(&relayedHead{request: &request, done: runtime.NewSignal()})", ""},
+		}},
+		{"report releases no held head", detectByTest("testing/sim", "TestReportedHeadIsNotForwardedAgain"), []edit{
+			{"server/notary/heldheads.go", "held.isReported = true", ""},
+		}},
 		{"restart ends the dating of deletions", detectByTest("testing/sim", "TestRollingRestartOfNotariesKeepsGroupsVerified"), []edit{
 			{restart, "if len(citedLogs) == 0 {", "if len(citedLogs) >= 0 {"},
 		}},

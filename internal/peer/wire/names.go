@@ -18,7 +18,7 @@ var methodNames = map[Method]string{
 	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
 	MethodReserveExit: "reserve_exit", MethodConfirmRetirement: "confirm_retirement", MethodListUncoveredKeys: "list_uncovered_keys",
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",
-	MethodRecordHeads: "record_heads", MethodRelayHead: "relay_head", MethodAnnounceCheckpoint: "announce_checkpoint",
+	MethodRecordHeads: "record_heads", MethodRelayHead: "relay_head", MethodHoldHead: "hold_head", MethodAnnounceCheckpoint: "announce_checkpoint",
 	MethodGetReport: "get_report", MethodSurvey: "survey", MethodProbe: "probe",
 	MethodFindCopies: "find_copies", MethodReportSample: "report_sample", MethodShareVerdict: "share_verdict",
 	MethodAnnounceExcess: "announce_excess", MethodListExcesses: "list_excesses",

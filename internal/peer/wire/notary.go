@@ -12,6 +12,9 @@ const (
 	MethodRelayHead Method = 180
 	// MethodAnnounceCheckpoint has a proof.NotaryCheckpoint as its header, and an empty reply.
 	MethodAnnounceCheckpoint Method = 181
+	// MethodHoldHead has the sender's proof.SignedHead as its header, and an empty reply. The receiver passes the head on
+	// to the notaries unless the sender reports it in time.
+	MethodHoldHead Method = 182
 )
 
 // MaxHeadCount bounds RecordHeads.Heads.

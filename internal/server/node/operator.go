@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -130,6 +131,8 @@ func (n *Node) handleOperatorRequest(sender *identity.Member, request transport.
 		return wire.Handle(request, func(heads *wire.RecordHeads) transport.Message { return n.notary.Recorder.HandleHeads(sender, heads) })
 	case wire.MethodRelayHead:
 		return wire.Handle(request, func(head *wire.RelayHead) transport.Message { return n.notary.Collector.HandleRelay(sender, head) })
+	case wire.MethodHoldHead:
+		return wire.Handle(request, func(head *proof.SignedHead) transport.Message { return n.notary.Collector.HandleHold(sender, head) })
 	case wire.MethodAnnounceCheckpoint:
 		return wire.Handle(request, n.notary.Cache.HandleAnnouncement)
 	case wire.MethodListLog:

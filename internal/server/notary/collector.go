@@ -51,13 +51,15 @@ func (c *Config) getForwardTimeout() time.Duration {
 }
 
 // Collector passes the heads of other members on to the notaries in batches, so that a notary needs no connection to
-// each member. It stores nothing, and cannot forge a head. It is safe for concurrent use.
+// each member. It also forwards the last head of a member that fails before its report. It saves nothing, and cannot forge a head.
+// It is safe for concurrent use.
 type Collector struct {
 	config *Config
 
-	mutex sync.Mutex // protects open and its heads
+	mutex sync.Mutex // protects the fields below, and their heads
 	// open is the batch that takes further heads, or nil.
 	open *headBatch
+	held map[identity.PublicKey]*heldHead
 }
 
 type headBatch struct {
@@ -83,6 +85,9 @@ func (c *Collector) HandleRelay(sender *identity.Member, request *wire.RelayHead
 		return wire.StatusBusy.NewReply()
 	}
 	head.done.Wait(sched.Forever)
+	if len(head.reply.Receipts) > 0 {
+		c.releaseHead(request.Head)
+	}
 	return wire.Encode(wire.StatusOK, &head.reply)
 }
 

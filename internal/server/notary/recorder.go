@@ -35,6 +35,8 @@ type Recorder struct {
 	config *Config
 	cache  *Cache
 	store  networklog.Store
+	// releaseHead is called with each accepted head.
+	releaseHead func(proof.SignedHead)
 
 	writeLock sched.Mutex // protects the four fields below and the changes of store; it is taken before mutex
 	// current is nil until the first checkpoint, after a failed write, and while the logs have no space.
@@ -53,10 +55,10 @@ type Recorder struct {
 	stopCause error
 }
 
-func newRecorder(config *Config, cache *Cache) *Recorder {
+func newRecorder(config *Config, cache *Cache, releaseHead func(proof.SignedHead)) *Recorder {
 	store := networklog.Store{FS: config.FS, Account: config.Account, Notary: config.Key.Public()}
 	return &Recorder{
-		config: config, cache: cache, writeLock: sched.NewMutex(config.Runtime), heads: map[placement.Position]pendingHeads{},
+		config: config, cache: cache, releaseHead: releaseHead, writeLock: sched.NewMutex(config.Runtime), heads: map[placement.Position]pendingHeads{},
 		store: store, space: logSpace{store: store, maxBytes: config.CapacityBytes / capacityDivisor, maxAge: config.Retention},
 		receipt: wire.HeadReceipt{Notary: config.Key.Public()},
 	}
@@ -144,6 +146,7 @@ func (r *Recorder) HandleHeads(sender *identity.Member, request *wire.RecordHead
 		r.heads[position] = pendingHeads{members[index], insertHead(r.heads[position].heads, signed.Head)}
 		if slices.Contains(r.heads[position].heads, signed.Head) {
 			reply.Accepted.Set(index)
+			r.releaseHead(signed)
 		}
 	}
 	return wire.Encode(wire.StatusOK, &reply)

@@ -21,7 +21,7 @@ func newTestConfig() *Config {
 }
 
 func newTestRecorder() *Recorder {
-	recorder := newRecorder(newTestConfig(), nil)
+	recorder := newRecorder(newTestConfig(), nil, func(proof.SignedHead) {})
 	recorder.receipt.StartedAt = int64(10 * rotationAge)
 	return recorder
 }

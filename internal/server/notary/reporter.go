@@ -25,10 +25,14 @@ const (
 type Reporter struct {
 	config *Config
 	cache  *Cache
+	// reportDue is notified if a notary may lack the head.
+	reportDue sched.Signal
 
 	mutex sync.Mutex // protects the fields below
-	// collector has passed the previous report on to every notary. It is nil after a failure.
+	// collector has passed the previous report on to every notary, or holds a head. It is nil after a failure.
 	collector *identity.Member
+	// isHeadHeld is set until the next report, which must reach collector to release that head.
+	isHeadHeld bool
 	// reports has the last head that each notary has accepted.
 	reports map[identity.PublicKey]report
 }
@@ -44,7 +48,7 @@ type report struct {
 func (r *Reporter) run() {
 	runtime, period := r.config.Runtime, r.config.Network.DepartureTimeout()
 	for {
-		r.config.PruneLog.GetHeadSignal().Wait(sched.Forever)
+		r.reportDue.Wait(sched.Forever)
 		if !r.config.PruneLog.GetHead().IsValid() {
 			continue
 		}
@@ -66,18 +70,73 @@ func (r *Reporter) startReport(isUrgent bool) sched.Signal {
 		done.Notify()
 		return done
 	}
-	var logStartedAt int64
-	for _, checkpoint := range r.cache.ListCheckpoints() {
-		logStartedAt = max(logStartedAt, checkpoint.Log.StartedAt)
-	}
 	r.config.Runtime.Go(func() {
-		r.sendHead(proof.SignHead(r.config.Network.Authority, r.config.Key, head, logStartedAt), isUrgent)
+		r.sendHead(r.signHead(head), isUrgent)
 		if len(r.listLacking(head)) > 0 {
-			r.config.PruneLog.GetHeadSignal().Notify()
+			r.reportDue.Notify()
 		}
 		done.Notify()
 	})
 	return done
+}
+
+func (r *Reporter) signHead(head proof.LogHead) proof.SignedHead {
+	var logStartedAt int64
+	for _, checkpoint := range r.cache.ListCheckpoints() {
+		logStartedAt = max(logStartedAt, checkpoint.Log.StartedAt)
+	}
+	return proof.SignHead(r.config.Network.Authority, r.config.Key, head, logStartedAt)
+}
+
+// watchHead has another member hold each new head at once, so that the notaries get it even if the node fails before its report.
+func (r *Reporter) watchHead() {
+	runtime, log := r.config.Runtime, r.config.PruneLog
+	var retryAt sched.Instant
+	for {
+		log.GetHeadSignal().Wait(sched.Forever)
+		r.reportDue.Notify()
+		head := log.GetHead()
+		recoveredCount, _ := log.GetRecoveredCount() // The nodes of a mass restart must not all connect to the collectors.
+		if head.DeletionCount > recoveredCount && runtime.Now() >= retryAt && len(r.listLacking(head)) > 0 && !r.requestHold(r.signHead(head)) {
+			retryAt = runtime.Now().Add(r.config.getForwardTimeout())
+		}
+	}
+}
+
+// requestHold reports whether a collector, or in a small network a notary, holds signed. The node itself does not count.
+func (r *Reporter) requestHold(signed proof.SignedHead) bool {
+	for range maxCollectorCount {
+		collector := r.selectCollector()
+		if collector == nil || collector.Certificate.PublicKey == signed.Member {
+			return r.sendHoldRequests(signed, r.listLacking(signed.Head))
+		}
+		isHeld := r.sendHoldRequests(signed, []*identity.Member{collector})
+		r.mutex.Lock()
+		if r.collector, r.isHeadHeld = nil, isHeld; isHeld {
+			r.collector = collector
+		}
+		r.mutex.Unlock()
+		if isHeld {
+			return true
+		}
+	}
+	return false
+}
+
+// sendHoldRequests returns true as soon as another member among receivers has accepted signed.
+func (r *Reporter) sendHoldRequests(signed proof.SignedHead, receivers []*identity.Member) bool {
+	fanout := r.config.Client.NewFanout(transport.ClassAudit, reportTimeout)
+	for _, receiver := range receivers {
+		if receiver.Certificate.PublicKey != signed.Member {
+			fanout.Send(receiver, wire.Encode(wire.MethodHoldHead, &signed))
+		}
+	}
+	for {
+		reply, hasReply := fanout.ReceiveUnlessStalled(r.config.getForwardTimeout())
+		if !hasReply || wire.Status(reply.Kind) == wire.StatusOK {
+			return hasReply
+		}
+	}
 }
 
 // listLacking returns the present notaries that have accepted neither head nor a later one.
@@ -107,10 +166,10 @@ func (r *Reporter) sendHead(signed proof.SignedHead, isUrgent bool) {
 // selectCollector keeps a collector while that saves a handshake. It returns nil if the network needs none.
 func (r *Reporter) selectCollector() *identity.Member {
 	r.mutex.Lock()
-	previous := r.collector
+	previous, isHeadHeld := r.collector, r.isHeadHeld
 	r.mutex.Unlock()
 	view := r.config.Membership.GetLocalState().View
-	if previous != nil && view.GetMember(previous.Position()) == previous && r.config.Client.IsConnected(previous) {
+	if previous != nil && view.GetMember(previous.Position()) == previous && (isHeadHeld || r.config.Client.IsConnected(previous)) {
 		return previous
 	}
 	return drawCollector(r.config.Runtime, view)
@@ -127,7 +186,7 @@ func (r *Reporter) sendThrough(collector *identity.Member, signed proof.SignedHe
 		r.config.Client.Call(collector, transport.ClassAudit, wire.Encode(wire.MethodRelayHead, &request), timeout))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.collector = nil
+	r.collector, r.isHeadHeld = nil, false
 	if reply == nil {
 		return false
 	}
@@ -177,6 +236,6 @@ func (r *Reporter) observeCheckpoint(checkpoint proof.NotaryCheckpoint) {
 	}
 	r.reports[checkpoint.Log.Notary] = last
 	if head.IsValid() && last.head.DeletionCount < head.DeletionCount {
-		r.config.PruneLog.GetHeadSignal().Notify()
+		r.reportDue.Notify()
 	}
 }

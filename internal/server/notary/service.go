@@ -69,17 +69,18 @@ type Service struct {
 // New returns a service whose tasks have not started. It takes over cache, which must be empty and not yet in use.
 func New(config Config, cache *Cache) *Service {
 	s := &Service{
-		Reporter:  &Reporter{config: &config, cache: cache, reports: map[identity.PublicKey]report{}},
-		Collector: &Collector{config: &config},
+		Reporter:  &Reporter{config: &config, cache: cache, reports: map[identity.PublicKey]report{}, reportDue: config.Runtime.NewSignal()},
+		Collector: &Collector{config: &config, held: map[identity.PublicKey]*heldHead{}},
 	}
 	s.Cache, cache.config, cache.observeCheckpoint = cache, &config, s.Reporter.observeCheckpoint
-	s.Recorder = newRecorder(&config, s.Cache)
+	s.Recorder = newRecorder(&config, s.Cache, s.Collector.releaseHead)
 	return s
 }
 
 // Start starts the tasks.
 func (s *Service) Start() {
 	s.Cache.config.Runtime.Go(s.Reporter.run)
+	s.Cache.config.Runtime.Go(s.Reporter.watchHead)
 	s.Cache.config.Runtime.Go(s.Recorder.run)
 }
 

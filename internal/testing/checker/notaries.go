@@ -16,6 +16,8 @@ const (
 	notaryCount = 3
 	// minVerifiedShare applies to the deletions during which a notary was reachable.
 	minVerifiedShare = 0.99
+	// holdDuration is the time in which a pruner syncs an outcome and gives its head to another member.
+	holdDuration = time.Second
 )
 
 // GroupAudit is what `fenwick prune-log verify` has said about the groups of a run's deletions.
@@ -117,7 +119,7 @@ func (j *judge) checkVerifiedShare(audits []*Audit) {
 		}
 	}
 	verifiedCount := reachableCount - unverifiedCount
-	j.report.addNote("groups: %d of %d deletions with a reachable notary are verified; of %d beside a fault of the pruner or the notaries, %d are unverified (a known issue)",
+	j.report.addNote("groups: %d of %d deletions with a reachable notary are verified; of %d at a fault of the pruner or the notaries, %d are unverified (a known issue)",
 		verifiedCount, reachableCount, otherCount, interruptedCount)
 	if reachableCount > 0 && j.report.countCheck(promiseLoggedDeletion, float64(verifiedCount) < minVerifiedShare*float64(reachableCount)) {
 		j.report.addViolation(promiseLoggedDeletion, "%d of %d deletions with a reachable notary are unverified, such as those of %s at %s (%s)",
@@ -126,11 +128,13 @@ func (j *judge) checkVerifiedShare(audits []*Audit) {
 }
 
 // hadReachableNotary reports whether, while a checkpoint spread to the provers and the head was reported, some notary was voting
-// at each moment. Those notaries and the pruner of audit must have had no fault other than a clean stop, and have kept their logs.
+// at each moment. Those notaries must have had no fault other than a clean stop, and they and the pruner of audit must have kept their logs.
+// The pruner may crash or pause from holdDuration after its decision, if a notary that holds its head then runs throughout.
 func (j *judge) hadReachableNotary(audit *Audit, result *GroupAudit) bool {
 	timeout := j.header.getDepartureTimeout()
 	window := audit.getInterval().widen(timeout, 2*timeout)
-	if window.End.After(result.End) {
+	isCutShort := window.End.After(result.End)
+	if isCutShort {
 		if !result.HasAllHeads {
 			return false
 		}
@@ -151,7 +155,11 @@ func (j *judge) hadReachableNotary(audit *Audit, result *GroupAudit) bool {
 			spans = append(spans, j.voting[notary]...)
 		}
 	}
-	return isIntact(audit.Pruner, Interval{audit.ChallengedAt, window.End}) && isCoveredBy(window, spans)
+	if isIntact(audit.Pruner, Interval{audit.ChallengedAt, window.End}) {
+		return isCoveredBy(window, spans)
+	}
+	return !isCutShort && isIntact(audit.Pruner, audit.getInterval().widen(0, holdDuration)) &&
+		slices.ContainsFunc(spans, func(span Interval) bool { return span.contains(window) })
 }
 
 // isCoveredBy reports whether each moment of window is in one of spans, which it sorts.

@@ -95,24 +95,3 @@ func TestKnownBugAcceptedLossForgetsHoldersBehind64Members(t *testing.T) {
 		return nil
 	})
 }
-
-// Every notary runs throughout, but only the head dates a deletion.
-func TestKnownBugCrashOfAPrunerLeavesGroupsUnverified(t *testing.T) {
-	t.Parallel()
-	runKnownBugScript(t, "crashed-pruner-leaves-groups-unverified", guardMemberCount, time.Minute, func(f *guardFixture) error {
-		f.startPruning()
-		pruners := f.selectMembers(func(m *member) bool { return len(m.confirmedNonces) > 0 })
-		f.require(len(pruners) > 0 && f.checkAccusations().VerifiedGroupCount == 0, "the pruners are %v, expected one whose head no notary has", pruners)
-		for _, m := range pruners {
-			f.stopNode(m, false)
-		}
-		f.restartAfter(4*f.networkFile.DepartureTimeout(), pruners...)
-		f.sleep(4 * f.networkFile.DepartureTimeout())
-		report := f.checkAccusations()
-		f.require(report.DeletionCount > 0, "the logs have no deletion")
-		if report.VerifiedGroupCount < report.DeletionCount {
-			return fmt.Errorf("%d of %d deletions are verified", report.VerifiedGroupCount, report.DeletionCount)
-		}
-		return nil
-	})
-}

@@ -2,16 +2,19 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"path"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/health"
 	"github.com/fenwick-commons/fenwick/internal/server/logkeeper"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 // startPruning returns just after the first deletion that a newcomer causes, before its head is due.
@@ -31,12 +34,77 @@ func (f *guardFixture) requireAllGroupsVerified() {
 func TestCleanStopReportsTheHead(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "without a return", guardMemberCount, func(f *guardFixture) {
+		f.dropHoldRequests()
 		f.startPruning()
 		pruners := f.selectMembers(func(m *member) bool { return len(m.confirmedNonces) > 0 })
 		f.require(len(pruners) > 0 && f.checkAccusations().VerifiedGroupCount == 0, "the pruners are %v, expected one whose head no notary has", pruners)
 		f.stopCleanly(pruners...)
 		f.requireAllGroupsVerified()
 	})
+}
+
+func (f *guardFixture) dropHoldRequests() {
+	f.dropPackets(func(packet *simnet.Packet, _, _ *member) bool { return getMethod(packet) == wire.MethodHoldHead })
+}
+
+// crashPruners kills the pruners before their reports, and starts them once their proofs are stale.
+func (f *guardFixture) crashPruners() {
+	f.startPruning()
+	pruners := f.selectMembers(func(m *member) bool { return len(m.confirmedNonces) > 0 })
+	f.require(len(pruners) > 0 && f.checkAccusations().VerifiedGroupCount == 0, "the pruners are %v, expected one whose head no notary has", pruners)
+	for _, m := range pruners {
+		f.stopNode(m, false)
+	}
+	f.restartAfter(4*f.networkFile.DepartureTimeout(), pruners...)
+	f.sleep(2 * f.networkFile.DepartureTimeout())
+}
+
+// From 64 members on, a collector holds the head instead of the notaries.
+func TestCrashOfAPrunerKeepsGroupsVerified(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{guardMemberCount, 64} {
+		runGuardTest(t, fmt.Sprint(memberCount, " members"), memberCount, func(f *guardFixture) {
+			f.crashPruners()
+			f.requireAllGroupsVerified()
+		})
+	}
+}
+
+// The dropped requests stand for a crash between the fsync of the outcome and their transmission.
+func TestKnownBugCrashBeforeAHeadIsHeldLeavesGroupsUnverified(t *testing.T) {
+	t.Parallel()
+	runKnownBugScript(t, "crashed-pruner-leaves-groups-unverified", guardMemberCount, time.Minute, func(f *guardFixture) error {
+		f.dropHoldRequests()
+		f.crashPruners()
+		f.sleep(2 * f.networkFile.DepartureTimeout())
+		report := f.checkAccusations()
+		f.require(report.DeletionCount > 0, "the logs have no deletion")
+		if report.VerifiedGroupCount < report.DeletionCount {
+			return fmt.Errorf("%d of %d deletions are verified", report.VerifiedGroupCount, report.DeletionCount)
+		}
+		return nil
+	})
+}
+
+func TestReportedHeadIsNotForwardedAgain(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{guardMemberCount, 64} {
+		runGuardTest(t, fmt.Sprint(memberCount, " members"), memberCount, func(f *guardFixture) {
+			requestCounts := map[wire.Method]int{}
+			f.dropPackets(func(packet *simnet.Packet, _, _ *member) bool {
+				if packet.Request == nil {
+					requestCounts[getMethod(packet)]++
+				}
+				return false
+			})
+			f.startPruning()
+			f.sleep(f.networkFile.DepartureTimeout())
+			reportCount := requestCounts[wire.MethodRecordHeads]
+			f.sleep(3 * f.networkFile.DepartureTimeout())
+			f.require(requestCounts[wire.MethodHoldHead] > 0 && reportCount > 0 && requestCounts[wire.MethodRecordHeads] == reportCount,
+				"the requests are %v, expected a held head and only the %d reports of the first departure timeout", requestCounts, reportCount)
+		})
+	}
 }
 
 func TestRollingRestartOfNotariesKeepsGroupsVerified(t *testing.T) {

@@ -1,0 +1,76 @@
+package notary
+
+import (
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/proof"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
+
+// heldHead is a member's latest head, which a Collector forwards at dueAt unless the member has reported it by then.
+type heldHead struct {
+	signed     proof.SignedHead
+	dueAt      sched.Instant
+	isReported bool
+}
+
+// getHoldDuration exceeds the delay of a member's own report, and leaves half of the time after which a proof is stale.
+func (c *Config) getHoldDuration() time.Duration { return c.Network.DepartureTimeout() * 3 / 2 }
+
+// HandleHold answers wire.MethodHoldHead. It keeps one head and one task for each sender.
+func (c *Collector) HandleHold(sender *identity.Member, signed *proof.SignedHead) transport.Message {
+	if signed.Member != sender.Certificate.PublicKey || !signed.Head.IsValid() {
+		return wire.StatusMalformed.NewReply()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	held := c.held[signed.Member]
+	if held == nil {
+		held = &heldHead{isReported: true}
+		c.held[signed.Member] = held
+		c.config.Runtime.Go(func() { c.forwardWhenDue(held) })
+	}
+	if signed.Head.DeletionCount > held.signed.Head.DeletionCount {
+		if held.isReported {
+			held.dueAt = c.config.Runtime.Now().Add(c.config.getHoldDuration())
+		}
+		held.signed, held.isReported = *signed, false
+	}
+	return wire.StatusOK.NewReply()
+}
+
+// releaseHead notes that a notary has accepted reported. Any further deletions of the held head are more recent than that report.
+func (c *Collector) releaseHead(reported proof.SignedHead) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if held := c.held[reported.Member]; held != nil && reported.Head.DeletionCount >= held.signed.Head.DeletionCount {
+		held.isReported = true
+	} else if held != nil {
+		held.dueAt = c.config.Runtime.Now().Add(c.config.getHoldDuration())
+	}
+}
+
+// forwardWhenDue removes held at its dueAt, and passes it on to the notaries unless it has been reported.
+func (c *Collector) forwardWhenDue(held *heldHead) {
+	runtime := c.config.Runtime
+	c.mutex.Lock()
+	for runtime.Now() < held.dueAt {
+		delay := held.dueAt.Sub(runtime.Now())
+		c.mutex.Unlock()
+		sched.Sleep(runtime, delay)
+		c.mutex.Lock()
+	}
+	delete(c.held, held.signed.Member)
+	c.mutex.Unlock()
+	if held.isReported {
+		return
+	}
+	request := wire.RelayHead{Head: held.signed}
+	for _, notary := range c.config.listPresentNotaries() {
+		request.Notaries = append(request.Notaries, notary.Certificate.PublicKey)
+	}
+	c.addHead(&relayedHead{request: &request, done: runtime.NewSignal()})
+}
