@@ -7,6 +7,7 @@ Exits 0 if every entry is valid, 1 at the first problem, and 2 if the arguments 
 
 import argparse
 import bisect
+import codecs
 import collections
 import fractions
 import functools
@@ -609,7 +610,8 @@ def is_found(head, pruner_heads):
 class NetworkState:
     """Tells which dates are recent and which members are present. running_notaries is None without a .running-notaries file."""
 
-    def __init__(self, logs_by_identity, running_notaries):
+    def __init__(self, logs_by_identity, running_notaries, accepted_losses):
+        self.accepted_losses = accepted_losses
         self.latest_logs = {notary: log for (notary, _), log in sorted(logs_by_identity.items())}
         self.current_logs = [log for notary, log in self.latest_logs.items() if running_notaries is None or notary in running_notaries]
         self.current_logs.sort(key=lambda log: (log.compute_end_date(), CHECKPOINT_FORMAT.pack(*log.last_checkpoint)))
@@ -617,6 +619,9 @@ class NetworkState:
     def is_recent(self, date, notary=None):
         logs = self.current_logs[(len(self.current_logs) - 1) // 2], self.latest_logs.get(notary)
         return all(date >= log.compute_end_date() - RECENT_NANOSECONDS for log in logs if log)
+
+    def is_accepted(self, position, date):
+        return position in self.accepted_losses and date <= self.accepted_losses[position]
 
     def is_present(self, position):
         states = self.current_logs[-1].states
@@ -635,7 +640,7 @@ def count_lost_deletions(position, logs, state, pruner_heads, first_file, fetch_
             date, is_later = log.compute_date(head.time), head.deletion_count > first_count
             is_recent = state.is_recent(date, log.identity[0]) or (is_later and fetch_time is not None and date >= fetch_time - RECENT_NANOSECONDS)
             require(
-                not state.is_present(position) or not is_recent,
+                not state.is_present(position) or not is_recent or state.is_accepted(position, date),
                 f"node {position.hex()} has removed, shortened or forked its log: its files have the counts "
                 f"{first_count} to {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
             )
@@ -667,14 +672,15 @@ def verify_witnesses(logs_by_identity, state):
                 or checkpoint.notary in log.network.revoked_notaries
                 or not state.is_present(position)
                 or not state.is_recent(log.compute_date(witness_time), log.identity[0])
+                or state.is_accepted(position, log.compute_date(witness_time))
                 or witness_time > log.last_checkpoint.time - log.network.departure_timeout,
                 f"notary {position.hex()} has withheld a network log: {log.path} has witnessed its checkpoint {checkpoint.size}",
             )
 
 
-def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notaries, fetch_time):
+def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notaries, fetch_time, accepted_losses):
     """Verifies that nothing is withheld, and returns the number of lost deletions."""
-    logs, state = logs_by_identity.values(), NetworkState(logs_by_identity, running_notaries)
+    logs, state = logs_by_identity.values(), NetworkState(logs_by_identity, running_notaries, accepted_losses)
     if not state.current_logs:
         reason = "the given files have no log of an unrevoked notary that was running during the last fetch"
         require(running_notaries is None, f"the audit cannot show that no log is withheld: {reason}")
@@ -832,12 +838,28 @@ def read_fetch_time(paths):
     return max((int(text) * 10**9 for text in texts), default=None)
 
 
+def read_accepted_losses(path):
+    """Returns the latest date, in nanoseconds, of each position in the file path."""
+    content, losses = path.read_bytes(), {}
+    text = content.decode("utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig", errors="replace")
+    for line in map(str.strip, re.split("[\r\n]", text)):
+        if not line or line.startswith("#"):
+            continue
+        match = re.fullmatch(r"([0-9a-fA-F]{64})\s+([0-9]+)", line)
+        if not match or int(match[2]) >= 1 << 40:
+            raise ValueError(f"accepted loss {line[:100]!r} is malformed, expected a position and seconds since the Unix epoch")
+        position = bytes.fromhex(match[1])
+        losses[position] = max(losses.get(position, 0), int(match[2]) * 10**9)
+    return losses
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", required=True, type=pathlib.Path, help="the network file")
     parser.add_argument("--gateway", help="also fetch the records from this URL and recompute the digests")
     parser.add_argument("--retry-timeout", type=float, default=120, metavar="SECONDS", help="for how long to retry one record (default: 120)")
     parser.add_argument("--strict", action="store_true", help="also fail if a deletion is lost or unconfirmed, or its group is unverified")
+    parser.add_argument("--accept-losses", type=pathlib.Path, metavar="FILE", help="count the losses in FILE instead of failing; --strict ignores it")
     parser.add_argument("--json", action="store_true", help="print the counts as JSON, also if a group makes the logs invalid")
     parser.add_argument("paths", nargs="+", type=pathlib.Path, metavar="PATH", help="a log file or a directory of them")
     arguments = parser.parse_args()
@@ -846,6 +868,7 @@ def main():
     try:
         network, paths = Network(arguments.network), [file for path in arguments.paths for file in list_files(path)]
         running_notaries, fetch_time = read_running_notaries(arguments.paths), read_fetch_time(arguments.paths)
+        accepted_losses = read_accepted_losses(arguments.accept_losses) if arguments.accept_losses else {}
         # A running notary records further heads, which prune logs that were read before its log would lack.
         copies = [NetworkLog(path, network) for path in paths if path.suffix == ".netlog"]
         # A running member may have started a file since the first listing.
@@ -853,7 +876,7 @@ def main():
         files = verify_chains([LogFile(path, network.authority, network.ring_count) for path in paths if path.suffix != ".netlog"])
         logs = select_network_logs(copies, files, network)
         heads_by_pruner = collect_heads(files)
-        lost_count = verify_completeness(files, logs, heads_by_pruner, running_notaries, fetch_time)
+        lost_count = verify_completeness(files, logs, heads_by_pruner, running_notaries, fetch_time, {} if arguments.strict else accepted_losses)
         group_counts, problems = verify_groups(files, logs, heads_by_pruner)
         confirmed = [deletion for file in files for deletion in file.deletions]
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]

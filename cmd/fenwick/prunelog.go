@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/cli/logaudit"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
@@ -73,6 +74,7 @@ func newPruneLogVerifyCommand() *cobra.Command {
 	networkPath := command.Flags().String("network", "", "the trusted network `FILE`")
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
 	isStrict := command.Flags().Bool("strict", false, "also fail if a deletion is lost or unconfirmed, or the network logs do not verify its group")
+	lossesPath := command.Flags().String("accept-losses", "", "count the losses in `FILE`, whose lines an earlier run has proposed, instead of failing; --strict ignores it")
 	gateway := addGatewayFlags(command)
 	command.Flags().Lookup("gateway").Usage = "`URL` of any node's gateway, to fetch the deleted records from"
 	cobra.CheckErr(command.MarkFlagRequired("network"))
@@ -82,6 +84,15 @@ func newPruneLogVerifyCommand() *cobra.Command {
 			return err
 		}
 		options := prunelog.VerifyOptions{Network: network, IsStrict: *isStrict}
+		if command.Flags().Changed("accept-losses") {
+			lines, err := textfile.ReadLines(*lossesPath)
+			if err == nil {
+				options.AcceptedLosses, err = prunelog.ParseAcceptedLosses(lines)
+			}
+			if err != nil {
+				return fmt.Errorf("--accept-losses: %w", err)
+			}
+		}
 		if command.Flags().Changed("gateway") {
 			gatewayClient, err := gateway.newClient()
 			if err != nil {

@@ -4,7 +4,7 @@
 - **Symptom.** A member was restored from a backup without its last deletions. `verify` exited 1 from then on, also after its leave and its revocation.
 - **Cause.** A missing head was fatal at any age, and for a departed member too once its log had passed that count.
 - **Fix.** One rule for every missing head: it is fatal if it is recent and the member is present, as A6 promises. Otherwise it counts as expired or lost, and a loss fails `--strict`.
-- **Limit.** The member still fails audits for 25 days or until it departs. Its deletions are missing, and nothing tells it from a member that has removed them. To end that sooner needs a new statement of the authority.
+- **Limit.** The member still fails audits for 25 days or until it departs. Its deletions are missing, and nothing tells it from a member that has removed them.
 - **Cost.** A member that removed entries over 25 days ago, or forked its log and departed, passes a default audit with a `lost_log` notice.
 - **Tests.** The "backup" cases of `TestVerifyNotarizedLog`. `TestKnownBugRestoredBackupFailsTheAudit` shows the limit.
 
@@ -17,3 +17,13 @@
 - **Rejected.** The verifier's clock would change the verdict on unchanged files. The same rule for earlier heads would require expired files while a notary's dates are ahead.
 - **Cost.** While they are ahead, a restored member fails audits for that much longer, unless it departs or that notary's role is revoked.
 - **Tests.** The case "removed log and the only clock ahead", and `TestFetchSavesItsTime`.
+
+## No audit of a large network could pass
+
+- **Found by** reading: among 40,000 volunteers some disk is replaced every day, and each failed audits for 25 days.
+- **No verifier can pass it unaided.** A dishonest member can copy its directory, delete records, and return to the copy's `prune-log/`. It then sends the same bytes as an honest one after a restore. Any statement of the member, and any state that a notary can observe, is available to both.
+- **Fix.** The problem proposes a line with the node and the date of its last missing head or witnessed checkpoint. With that line in `--accept-losses`, both verifiers count the loss and pass. A later missing head fails again, and `--strict` always does. So every loss fails at least one audit of each auditor.
+- **Rejected, by reasoning.** A loss that the member declares, or that a rejoin excuses: a dishonest member would pass without anyone's decision, against A6. A statement of the authority: it may be offline, and knows no more than the auditor.
+- **Not tried.** Continuous copies of each log on 2 keepers, which alone would prevent the loss. They triple the logs' space, and a restored member needs a new chain that names the end of the old one.
+- **Cost.** An accepted line also covers heads up to its date that the node removes later. `fetch --all` reports that to an auditor who has those entries.
+- **Tests.** `TestAcceptedLossExcusesOnlyEarlierHeadsOfItsNode`, `TestAcceptedLossExcusesOnlyEarlierNetworkLogs`, and the end of `TestRepeatedAuditsWhileMembersAndNotariesChange`.

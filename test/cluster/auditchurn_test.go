@@ -51,7 +51,7 @@ func (a *churnAuditor) requireValidAudit(directory string) (report prunelog.Repo
 }
 
 // requireNamedRemoval requires that both verifiers name the gateway, and no other member, for directory without the gateway's log.
-func (a *churnAuditor) requireNamedRemoval(directory string) {
+func (a *churnAuditor) requireNamedRemoval(directory string) (problem string) {
 	a.t.Helper()
 	arguments, reason := a.listVerifyArguments(directory), fmt.Sprintf("node %s has removed, shortened or forked its log", a.gateway.Position)
 	var report prunelog.Report
@@ -61,6 +61,21 @@ func (a *churnAuditor) requireNamedRemoval(directory string) {
 		a.t.Fatalf("verify returned %v with the problems %v, expected only %q", err, report.Problems, reason)
 	}
 	checkSecondVerifier(a.t, arguments, false, reason)
+	return report.Problems[0].Reason
+}
+
+// requireAcceptedLoss requires that both verifiers pass directory, and count the gateway's loss, with the line that problem proposes.
+func (a *churnAuditor) requireAcceptedLoss(directory, problem string) {
+	a.t.Helper()
+	path := filepath.Join(a.t.TempDir(), "accepted-losses")
+	requireNoError(a.t, os.WriteFile(path, []byte(strings.Split(problem, `"`)[1]), 0o600))
+	arguments := append(a.listVerifyArguments(directory), "--accept-losses", path)
+	var report prunelog.Report
+	requireNoError(a.t, json.Unmarshal([]byte(runCommand(a.t, append(arguments, "--json")...)), &report))
+	if !slices.ContainsFunc(report.LostLogs, func(lost prunelog.LostLog) bool { return lost.Pruner == a.gateway.Position }) {
+		a.t.Errorf("the lost logs are %v, expected that of %s", report.LostLogs, a.gateway.Position)
+	}
+	checkSecondVerifier(a.t, arguments, true, fmt.Sprintf("and %d lost", report.LostDeletionCount))
 }
 
 // auditAfter requires that the mirror is valid, and that a copy of it without the gateway's log is not.
@@ -152,5 +167,5 @@ func TestRepeatedAuditsWhileMembersAndNotariesChange(t *testing.T) {
 	waitForPlacement(t, keys, append(members, crashed))
 	directory := t.TempDir()
 	auditor.fetchLogs(directory)
-	auditor.requireNamedRemoval(directory)
+	auditor.requireAcceptedLoss(directory, auditor.requireNamedRemoval(directory))
 }

@@ -55,6 +55,12 @@ func init() {
 		{"clean stop reports no head", detectByTest("testing/sim", "TestCleanStopReportsTheHead"), []edit{
 			{"server/node/stop.go", "n.notary.Reporter.Flush()", ""},
 		}},
+		{"accepted loss covers later heads", detectByTest("storage/prunelog", "TestAcceptedLossExcusesOnlyEarlierHeadsOfItsNode"), []edit{
+			{"storage/prunelog/acceptedlosses.go", "!date.After(l[position])", "!date.After(l[position]) || !l[position].IsZero()"},
+		}},
+		{"strict audit accepts a loss", detectByTest("storage/prunelog", "TestAcceptedLossExcusesOnlyEarlierNetworkLogs"), []edit{
+			{verify, "options.AcceptedLosses = nil", ""},
+		}},
 		{"held head is not forwarded", detectByTest("testing/sim", "TestCrashOfAPrunerKeepsGroupsVerified"), []edit{
 			{"server/notary/heldheads.go", "c.addHead(&relayedHead{request: &request, done: runtime.NewSignal()})", ""},
 		}},

@@ -20,7 +20,7 @@ func init() {
 		}},
 		{"recent head expires", byAudit, []edit{{withheld, "state.isRecent(notary, head.date) {", "state.isRecent(notary, head.date) && head.count > first {"}}},
 		{"recent file expires", byAudit, []edit{{withheld, "if first > 0 && p.hasRecentStart(state) {", "if false {"}}},
-		{"network log may be withheld", byAudit, []edit{{withheld, "(!isGiven || !log.HasCheckpoint(checkpoint))", "isGiven && !log.HasCheckpoint(checkpoint)"}}},
+		{"network log may be withheld", byAudit, []edit{{withheld, "if isGiven && log.HasCheckpoint(checkpoint) {", "if !isGiven || log.HasCheckpoint(checkpoint) {"}}},
 		{"unfetched network log is required", byAudit, []edit{{withheld, "&& witness.IsSettled(witnessed.Time)", ""}}},
 		{"notary witnesses nothing", detectByTest("testing/sim", "TestWithheldNetworkLogFailsAFirstAudit"), []edit{
 			{"server/notary/openlog.go", "range witnessed {", "range witnessed[:0] {"},

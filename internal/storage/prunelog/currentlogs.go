@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -35,11 +34,11 @@ func readFetchTime(paths []string) (latest time.Time, _ error) {
 		} else if err != nil {
 			return time.Time{}, err
 		}
-		seconds, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 40)
+		fetchedAt, err := parseUnixSeconds(strings.TrimSpace(string(content)))
 		if err != nil {
 			return time.Time{}, fmt.Errorf("%s: %w", path, err)
 		}
-		if fetchedAt := time.Unix(int64(seconds), 0); fetchedAt.After(latest) {
+		if fetchedAt.After(latest) {
 			latest = fetchedAt
 		}
 	}

@@ -16,25 +16,27 @@ type NoticeKind string
 
 // The kinds of notice.
 const (
-	NoticeTornTail      NoticeKind = "torn_tail"
-	NoticeEarlierFiles  NoticeKind = "earlier_files"
-	NoticeNearerPruner  NoticeKind = "nearer_pruner"
-	NoticeRevokedProver NoticeKind = "revoked_prover"
-	NoticeLateDecision  NoticeKind = "late_decision"
-	NoticeLostLog       NoticeKind = "lost_log"
-	NoticeExpiredHead   NoticeKind = "expired_head"
-	NoticeRevokedNotary NoticeKind = "revoked_notary"
+	NoticeTornTail       NoticeKind = "torn_tail"
+	NoticeEarlierFiles   NoticeKind = "earlier_files"
+	NoticeNearerPruner   NoticeKind = "nearer_pruner"
+	NoticeRevokedProver  NoticeKind = "revoked_prover"
+	NoticeLateDecision   NoticeKind = "late_decision"
+	NoticeLostLog        NoticeKind = "lost_log"
+	NoticeLostNetworkLog NoticeKind = "lost_network_log"
+	NoticeExpiredHead    NoticeKind = "expired_head"
+	NoticeRevokedNotary  NoticeKind = "revoked_notary"
 )
 
 var noticeDescriptions = map[NoticeKind]string{
-	NoticeTornTail:      "bytes at the end of a file are a write in progress or cut short by a crash, and were ignored",
-	NoticeEarlierFiles:  "files at the start of a chain were not given; they may have expired or been archived",
-	NoticeNearerPruner:  "deletions have a pruner nearer to the key than a group member, which is correct only if it was leaving or joining",
-	NoticeRevokedProver: "deletions are in batches with a prover that the network file now lists as revoked",
-	NoticeLateDecision:  "deletions are dated before their challenge or after the proof lifetime",
-	NoticeLostLog:       "deletions that were reported to a notary, by members that have departed or over 25 days ago, are in none of the given logs",
-	NoticeExpiredHead:   "deletions that members reported to a notary precede their given files, which may have expired or been archived",
-	NoticeRevokedNotary: "network logs were ignored, because the network file revokes their notary",
+	NoticeTornTail:       "bytes at the end of a file are a write in progress or cut short by a crash, and were ignored",
+	NoticeEarlierFiles:   "files at the start of a chain were not given; they may have expired or been archived",
+	NoticeNearerPruner:   "deletions have a pruner nearer to the key than a group member, which is correct only if it was leaving or joining",
+	NoticeRevokedProver:  "deletions are in batches with a prover that the network file now lists as revoked",
+	NoticeLateDecision:   "deletions are dated before their challenge or after the proof lifetime",
+	NoticeLostLog:        "deletions that were reported to a notary, by members that have departed, over 25 days ago or before an accepted loss, are in none of the given logs",
+	NoticeLostNetworkLog: "witnessed checkpoints of notaries with an accepted loss are in none of the given network logs",
+	NoticeExpiredHead:    "deletions that members reported to a notary precede their given files, which may have expired or been archived",
+	NoticeRevokedNotary:  "network logs were ignored, because the network file revokes their notary",
 }
 
 // Notice counts the occurrences of one NoticeKind, and locates the first.

@@ -34,6 +34,8 @@ type VerifyOptions struct {
 	Network *identity.Network
 	// IsStrict makes it an error if a deletion is unverified, unconfirmed or lost, or if completeness cannot be checked.
 	IsStrict bool
+	// AcceptedLosses turns problems of present nodes into notices, unless IsStrict is set.
+	AcceptedLosses AcceptedLosses
 	// FetchRecord, if it is not nil, returns the bytes of a deleted record, from which its digest is recomputed.
 	// It is called concurrently.
 	FetchRecord func(ctx context.Context, key record.Key) ([]byte, error)
@@ -164,6 +166,9 @@ func VerifyNetworkFS(ctx context.Context, filesystems []vfs.FS, options VerifyOp
 }
 
 func verifySources(ctx context.Context, sources []source, options VerifyOptions) (Report, error) {
+	if options.IsStrict {
+		options.AcceptedLosses = nil
+	}
 	v := &verification{ctx: ctx, options: options, revokedPositions: map[placement.Position]bool{}}
 	for _, revocation := range options.Network.Revocations {
 		v.revokedPositions[revocation.Position()] = true

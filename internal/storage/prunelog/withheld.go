@@ -70,9 +70,9 @@ func (p *prunerSummary) addMissingHead(notary identity.PublicKey, head missingHe
 	}
 }
 
-// findWithheld returns a problem if the member is present and its files lack something recent.
+// findWithheld returns a problem if the member is present and its files lack something recent that accepted does not cover.
 // fetchedAt is the auditor's time, or zero. Unlike the dates of state, it does not advance with a notary's wrong clock.
-func (p *prunerSummary) findWithheld(state networkState, fetchedAt time.Time) (_ Problem, isWithheld bool) {
+func (p *prunerSummary) findWithheld(state networkState, fetchedAt time.Time, accepted AcceptedLosses) (_ Problem, isWithheld bool) {
 	if !state.isPresent[p.position] {
 		return Problem{}, false
 	}
@@ -82,15 +82,16 @@ func (p *prunerSummary) findWithheld(state networkState, fetchedAt time.Time) (_
 		return Problem{File: file, Reason: prefix + fmt.Sprintf(format, arguments...)}, true
 	}
 	describeHead := func(head missingHead) (Problem, bool) {
-		return describe(head.logName, "it reported a head with %d deletions on %s, which is not in its given files with the counts %d to %d",
-			head.count, head.date.UTC().Format(time.DateOnly), first, last)
+		lastMissing := slices.MaxFunc(slices.Collect(maps.Values(p.latestMissing)), func(a, b missingHead) int { return a.date.Compare(b.date) })
+		return describe(head.logName, "it reported a head with %d deletions on %s, which is not in its given files with the counts %d to %d%s",
+			head.count, head.date.UTC().Format(time.DateOnly), first, last, describeAcceptance(p.position, lastMissing.date))
 	}
 	for _, notary := range slices.SortedFunc(maps.Keys(p.latestMissing), func(a, b identity.PublicKey) int { return slices.Compare(a[:], b[:]) }) {
-		if head := p.latestMissing[notary]; state.isRecent(notary, head.date) {
+		if head := p.latestMissing[notary]; !accepted.coversEntry(p.position, head.date) && state.isRecent(notary, head.date) {
 			return describeHead(head)
 		}
 	}
-	if p.latestLater.count > 0 && !fetchedAt.IsZero() && !p.latestLater.date.Before(fetchedAt.Add(-recentAge)) {
+	if !accepted.coversEntry(p.position, p.latestLater.date) && !fetchedAt.IsZero() && !p.latestLater.date.Before(fetchedAt.Add(-recentAge)) {
 		return describeHead(p.latestLater)
 	}
 	if first > 0 && p.hasRecentStart(state) {
@@ -137,7 +138,7 @@ func (n *notarization) checkWithholding() {
 	}
 	for _, position := range slices.SortedFunc(maps.Keys(n.pruners), placement.Position.Compare) {
 		pruner := n.pruners[position]
-		if problem, isWithheld := pruner.findWithheld(state, n.options.fetchedAt); isWithheld {
+		if problem, isWithheld := pruner.findWithheld(state, n.options.fetchedAt, n.options.AcceptedLosses); isWithheld {
 			n.problems.add(problem)
 			continue
 		}
@@ -157,7 +158,7 @@ func (n *notarization) checkWithholding() {
 
 // checkWitnessed reports each notary that has forked or withheld a log of which another log has a checkpoint.
 func (n *notarization) checkWitnessed(state networkState) {
-	isReported := map[placement.Position]bool{}
+	problems, lastMissingDates := map[placement.Position]Problem{}, map[placement.Position]time.Time{}
 	for _, witness := range slices.SortedFunc(maps.Values(n.outlines), func(a, b namedOutline) int {
 		return networklog.CompareEnds(a.Outline, b.Outline)
 	}) {
@@ -167,14 +168,29 @@ func (n *notarization) checkWitnessed(state networkState) {
 			if isGiven {
 				n.checkFork(log, checkpoint, witness.name)
 			}
-			isRequired := state.isPresent[witnessed.Notary] && witness.IsSettled(witnessed.Time) &&
-				state.isRecent(witness.ID.Notary, witness.ToDate(witnessed.Time)) && !identity.IsNotaryRevoked(n.options.Network, checkpoint.Log.Notary)
-			if isRequired && (!isGiven || !log.HasCheckpoint(checkpoint)) && !isReported[witnessed.Notary] {
-				isReported[witnessed.Notary] = true
-				n.problems.add(Problem{File: witness.name, Reason: fmt.Sprintf(
+			if isGiven && log.HasCheckpoint(checkpoint) {
+				continue
+			}
+			notary, date := witnessed.Notary, witness.ToDate(witnessed.Time)
+			if date.After(lastMissingDates[notary]) {
+				lastMissingDates[notary] = date
+			}
+			isRequired := state.isPresent[notary] && witness.IsSettled(witnessed.Time) &&
+				state.isRecent(witness.ID.Notary, date) && !identity.IsNotaryRevoked(n.options.Network, checkpoint.Log.Notary)
+			switch _, isReported := problems[notary]; {
+			case !isRequired:
+			case n.options.AcceptedLosses.coversEntry(notary, date):
+				n.notices.add(NoticeLostNetworkLog, witness.name, 0, 1)
+			case !isReported:
+				problems[notary] = Problem{File: witness.name, Reason: fmt.Sprintf(
 					"notary %s has withheld a network log, or lost it: the given files lack entry %d of %s",
-					witnessed.Notary, checkpoint.EntryCount, networklog.FormatFileName(checkpoint.Log))})
+					notary, checkpoint.EntryCount, networklog.FormatFileName(checkpoint.Log))}
 			}
 		}
+	}
+	for _, notary := range slices.SortedFunc(maps.Keys(problems), placement.Position.Compare) {
+		problem := problems[notary]
+		problem.Reason += describeAcceptance(notary, lastMissingDates[notary])
+		n.problems.add(problem)
 	}
 }
