@@ -27,3 +27,11 @@
 - **Rejected.** A fifth state needs format 2, which the verifiers of aa26e3ce refuse. No earlier notary repeats an absent entry, and both earlier verifiers ignore it. One verdict for each notary lets a departed notary's old entry outweigh later ones.
 - **Cost.** An eviction that only notaries of aa26e3ce saw, and that is retired before the next fetch, fails the fetch as it does with aa26e3ce. Each log has 2 entries for each tombstone: 1.7 MB for 5,000 on 32 rings, by arithmetic. `network recover` now also compares those members with the ledger.
 - **Tests.** The cases "departure without a cause" and "eviction during a leave" of `TestRetiredEvictionIsNoLostLeave`, `TestEachDepartureIsRecordedOnceWithItsCause`, `TestLastObservationOfAnyNotaryDecidesTheCauseOfADeparture`.
+
+## The same mistake in the markers
+
+- **Found by** reading. A node that the last fetch saw evicted, or fetched whole, returned and left again. Once it was retired, its old marker hid the loss of its kept copies.
+- **Fix.** The marker is dropped if the newly fetched network logs have the node joining or active after its last earlier entry. That compares no date with the auditor's clock.
+- **Limits.** A fetch that is interrupted between the network logs and the markers misses the return, and a kept copy of the earlier leave passes for the last. `verify` still counts the lost deletions. To require a higher incarnation would accuse a leaver whose notaries were down during the earlier fetch.
+- **Cost.** Every fetch with a retired node reads the network logs.
+- **Test.** `TestReturnOfARetiredNodeOutdatesItsMarker`.

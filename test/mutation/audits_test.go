@@ -35,7 +35,10 @@ func init() {
 			{evictions, "|| isAbsent[position]", "|| len(isAbsent) == 0"},
 		}},
 		{"the first observation decides", detectByTest("cli/logaudit", "TestLastObservationOfAnyNotaryDecidesTheCauseOfADeparture"), []edit{
-			{evictions, "date.After(latest[position].Date)", "latest[position].Date.IsZero()"},
+			{evictions, "date.After(observation.Date)", "observation.Date.IsZero()"},
+		}},
+		{"marker outlasts a return", detectByTest("cli/logaudit", "TestReturnOfARetiredNodeOutdatesItsMarker"), []edit{
+			{networkLogs, "return wasObserved &&", "return !wasObserved &&"},
 		}},
 		{"short leave has no leaving entry", detectByTest("server/notary", "TestEveryLeaveHasALeavingEntry"), []edit{
 			{"server/notary/openlog.go", "previous.GetState() != identity.StateLeaving", "false"},

@@ -3,6 +3,7 @@ package logaudit
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -31,6 +32,29 @@ func TestLastObservationOfAnyNotaryDecidesTheCauseOfADeparture(t *testing.T) {
 		network := newChangingNetwork([]networklog.State{networklog.StateAbsent, networklog.StateAbsent})
 		if _, reported := network.fetchInto(t, directory); !errors.Is(reported, expectedErr) {
 			t.Errorf("with a log that starts at %d the fetch reported %v, expected %v", startedAt, reported, expectedErr)
+		}
+	}
+}
+
+func TestReturnOfARetiredNodeOutdatesItsMarker(t *testing.T) {
+	const absent, active, leaving = networklog.StateAbsent, networklog.StateActive, networklog.StateLeaving
+	for kind, departure := range map[markerKind][]networklog.State{markerExcluded: {active, absent, absent}, markerFinal: {active, leaving, absent}} {
+		for name, testCase := range map[string]struct {
+			laterStates []networklog.State
+			expectedErr error
+		}{
+			"repeated departure":  {departure[1:], nil},
+			"return and eviction": {[]networklog.State{active, absent, absent}, nil},
+			"return and leave":    {[]networklog.State{active, leaving, absent}, errNoLastLeave},
+		} {
+			directory := t.TempDir()
+			writeFile(t, filepath.Join(directory, marker{kind: kind, position: silentPruner.Position}.formatName()), nil)
+			writeFile(t, filepath.Join(directory, networkLogName), signNetworkLog(departure...))
+			for range 2 {
+				if _, reported := newChangingNetwork(slices.Concat(departure, testCase.laterStates)).fetchInto(t, directory); !errors.Is(reported, testCase.expectedErr) {
+					t.Errorf("%s, %s: the fetch reported %v, expected %v", kind, name, reported, testCase.expectedErr)
+				}
+			}
 		}
 	}
 }

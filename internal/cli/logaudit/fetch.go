@@ -21,6 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
@@ -52,6 +53,8 @@ type Mirror struct {
 	earlierPaths map[placement.Position]map[prunelog.FileID]string
 	// markers has the markers that existed then.
 	markers map[placement.Position][]marker
+	// earlierNetworkLogSizes has the size that each network log had then, by name.
+	earlierNetworkLogSizes map[string]int64
 
 	downloadSlots *semaphore.Weighted
 	// chainLocks protects the files of each chain, by its ID modulo their number. Several nodes may use one ID.
@@ -69,6 +72,7 @@ func OpenMirror(directory string) (*Mirror, error) {
 	m := &Mirror{
 		directory: directory, earlierPaths: map[placement.Position]map[prunelog.FileID]string{},
 		markers: map[placement.Position][]marker{}, downloadSlots: semaphore.NewWeighted(downloadConcurrency),
+		earlierNetworkLogSizes: map[string]int64{},
 	}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
@@ -76,6 +80,11 @@ func OpenMirror(directory string) (*Mirror, error) {
 			m.markers[parsed.position] = append(m.markers[parsed.position], parsed)
 		}
 		path := filepath.Join(directory, entry.Name())
+		if filepath.Ext(path) == networklog.Extension {
+			if info, err := os.Stat(path); err == nil {
+				m.earlierNetworkLogSizes[entry.Name()] = info.Size()
+			}
+		}
 		if filepath.Ext(path) != ".log" || strings.Contains(entry.Name(), conflictInfix) {
 			continue
 		}

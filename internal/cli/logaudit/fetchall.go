@@ -103,7 +103,13 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	copies, census := findCopies(members, report)
 	census.Unconfirmed = checkUnknownMembers(members, report)
 	census.NotaryCount = len(notaries)
-	readObservations := sync.OnceValues(m.readLastObservations)
+	readObservations := sync.OnceValue(func() memberObservations {
+		observations, err := m.readObservations()
+		if err != nil {
+			report(err)
+		}
+		return observations
+	})
 	listed, positions := map[placement.Position]*client.Member{}, slices.AppendSeq(slices.Collect(maps.Keys(copies)), maps.Keys(m.earlierPaths))
 	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {
@@ -114,7 +120,11 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
 	for _, position := range slices.Compact(positions) {
-		node := newAuditedNode(listed[position], m.getMarker(position), copies[position])
+		earlier := m.getMarker(position)
+		if listed[position] == nil && earlier.kind != markerPending && readObservations().hasReturned(position) {
+			earlier.kind = markerPending // The marker is of an earlier departure.
+		}
+		node := newAuditedNode(listed[position], earlier, copies[position])
 		switch {
 		case node.hasOwnCopy():
 		case node.marker.kind == markerExcluded:
@@ -125,15 +135,12 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		group.Go(func() error {
 			remote := &assembledLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
 			next, err := m.fetchNode(ctx, remote)
-			if errors.Is(err, errNoLastLeave) && !node.isListed {
-				observations, readErr := readObservations()
-				if err = errors.Join(err, readErr); observations[position].IsEviction {
-					remote.node.hasLeft, remote.node.marker.kind = false, markerExcluded
-					next, err = m.fetchNode(ctx, &assembledLog{gateway: gateway, mirror: m, node: remote.node, maxIncarnation: math.MaxUint64})
-					mutex.Lock()
-					retired = append(retired, position)
-					mutex.Unlock()
-				}
+			if errors.Is(err, errNoLastLeave) && !node.isListed && readObservations().latest[position].IsEviction {
+				remote.node.hasLeft, remote.node.marker.kind = false, markerExcluded
+				next, err = m.fetchNode(ctx, &assembledLog{gateway: gateway, mirror: m, node: remote.node, maxIncarnation: math.MaxUint64})
+				mutex.Lock()
+				retired = append(retired, position)
+				mutex.Unlock()
 			}
 			if err != nil {
 				report(node.describeFailure(err))

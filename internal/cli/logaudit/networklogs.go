@@ -160,24 +160,35 @@ func (m *Mirror) synchronizeNetworkLogs(
 	}
 }
 
-// readLastObservations returns the last observation of each member in the mirror's network logs.
-func (m *Mirror) readLastObservations() (map[placement.Position]networklog.Observation, error) {
+// memberObservations has the last observation of each member in the mirror's network logs, when it was opened and now.
+type memberObservations struct {
+	earlier, latest map[placement.Position]networklog.Observation
+}
+
+// hasReturned reports whether the member at position has been joining or active since its last observation of an earlier fetch.
+func (o memberObservations) hasReturned(position placement.Position) bool {
+	earlier, wasObserved := o.earlier[position]
+	return wasObserved && o.latest[position].CountedAt.After(earlier.Date)
+}
+
+func (m *Mirror) readObservations() (memberObservations, error) {
 	entries, err := os.ReadDir(m.directory)
 	if err != nil {
-		return nil, err
+		return memberObservations{}, err
 	}
-	latest := map[placement.Position]networklog.Observation{}
+	observations := memberObservations{map[placement.Position]networklog.Observation{}, map[placement.Position]networklog.Observation{}}
 	for _, entry := range entries {
 		if _, isValid := networklog.ParseFileName(entry.Name()); !isValid {
 			continue
 		}
 		content, err := os.ReadFile(filepath.Join(m.directory, entry.Name()))
 		if err != nil {
-			return nil, err
+			return memberObservations{}, err
 		}
-		networklog.MergeObservations(latest, content)
+		networklog.MergeObservations(observations.earlier, content[:min(int64(len(content)), m.earlierNetworkLogSizes[entry.Name()])])
+		networklog.MergeObservations(observations.latest, content)
 	}
-	return latest, nil
+	return observations, nil
 }
 
 // fetchNetworkLog downloads the bytes of listed that the mirror lacks. If they do not continue its copy, it keeps that,

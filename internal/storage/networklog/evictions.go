@@ -14,30 +14,40 @@ func (e *Encoder) AddEviction(certificate identity.Certificate) {
 	e.AddMember(certificate, StateAbsent)
 }
 
-// Observation is the entry of a present member, or an eviction.
+// Observation is the last entry in which a member is present or evicted.
 type Observation struct {
 	Date       time.Time
 	IsEviction bool
+	// CountedAt is the date of its last joining or active entry, or zero.
+	CountedAt time.Time
 }
 
-// MergeObservations updates latest, which has the last Observation of each member, with the log content. It verifies nothing.
+// MergeObservations updates latest, which has the Observation of each member, with the log content. It verifies nothing.
 func MergeObservations(latest map[placement.Position]Observation, content []byte) {
-	isAbsent, isEviction := map[placement.Position]bool{}, map[placement.Position]bool{}
+	// isEviction and isCounted describe the entries since the last checkpoint.
+	isAbsent, isEviction, isCounted := map[placement.Position]bool{}, map[placement.Position]bool{}, map[placement.Position]bool{}
 	for _, entry := range splitEntries(content) {
 		if position, state, isMember := decodeState(entry); isMember {
 			if state != StateAbsent || isAbsent[position] {
 				isEviction[position] = state == StateAbsent
 			}
 			isAbsent[position] = state == StateAbsent
+			isCounted[position] = isCounted[position] || state == StateJoining || state == StateActive
 		} else if getKind(entry) == kindCheckpoint {
 			checkpoint := decodeCheckpoint(entry)
 			date := time.Unix(0, checkpoint.Log.StartedAt).Add(checkpoint.Time)
 			for position := range isEviction {
-				if date.After(latest[position].Date) {
-					latest[position] = Observation{date, isEviction[position]}
+				observation := latest[position]
+				if date.After(observation.Date) {
+					observation.Date, observation.IsEviction = date, isEviction[position]
 				}
+				if isCounted[position] && date.After(observation.CountedAt) {
+					observation.CountedAt = date
+				}
+				latest[position] = observation
 			}
 			clear(isEviction)
+			clear(isCounted)
 		}
 	}
 }
