@@ -13,7 +13,9 @@ import (
 func TestDepartureThatNoNotaryHasRecordedIsNoEviction(t *testing.T) {
 	directory := t.TempDir()
 	writeFile(t, filepath.Join(directory, marker{kind: markerPending, position: silentPruner.Position}.formatName()), nil)
-	writeFile(t, filepath.Join(directory, formatLogName(notaryMember.PublicKey, 0)), signNetworkLog(networklog.StateActive))
+	encoder := networklog.NewEncoder(testNetwork.Authority, testOutsider.key, identity.Delegation{}, 0)
+	encoder.AddMember(testPruner.certificate, networklog.StateActive)
+	writeFile(t, filepath.Join(directory, formatLogName(notaryMember.PublicKey, 0)), encoder.SignCheckpoint(0).Content)
 	// The next log has an absent entry for a member whose head arrives after its departure.
 	if _, reported := newChangingNetwork([]networklog.State{networklog.StateAbsent}).fetchInto(t, directory); !errors.Is(reported, errNoLastLeave) {
 		t.Errorf("the fetch reported %v, expected %v", reported, errNoLastLeave)
