@@ -570,7 +570,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Open: one slow holder delays a batch read by 3.5 s](bugs/slow-holder-delays-batch-reads.md)
 - [100 withheld records stopped every restore](bugs/withheld-records-stop-a-restore.md)
 - [Anyone could write through a tunnel to a default gateway](bugs/writes-through-a-tunnel.md)
-- [Open: after a recovery, the search for holders ends at 64 founders](bugs/recovery-search-radius.md)
+- [After a recovery, the search for holders ended at 64 founders](bugs/recovery-search-radius.md)
 - [A table counted as current without the tombstones](bugs/tombstones-given-up.md)
 - [K130: a lagging node received each member record many times](bugs/k130-repeated-member-records.md)
 - [K130 and K134: the summaries, steps and waits of a wave of arrivals](bugs/k130-summaries-in-a-wave.md)

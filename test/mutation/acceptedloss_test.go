@@ -10,8 +10,16 @@ func init() {
 			{distant, "waived.Omits)", "func(voting.Tenure) bool { return false })"},
 		}},
 		{"later members end the search after an accepted loss", detectByTest("rules/voting", "TestLimitSearchRadius"), []edit{
-			{"rules/voting/searchradius.go", "identity.StateActive && precedesLoss(", "identity.StateActive || precedesLoss("},
+			{"rules/voting/searchradius.go", "identity.StateActive && (isRecoveredFounder", "identity.StateActive || (isRecoveredFounder"},
 		}},
+		{"a fixed limit ends the search", detectByTest("testing/sim", "TestAcceptedLossFindsHoldersBehind64Members"), []edit{
+			{distant, " && !voting.MayStoreKeys(member, cell)", ""},
+		}},
+		{"no member publishes an extent", detectByTest("testing/sim", "TestDistantEvictionAfterARecoveryStallsNoCell"), []edit{
+			{distant, "isAfterLoss && v.ActiveCount", "false && isAfterLoss && v.ActiveCount"},
+		}},
+		{"an extent omits the surplus", detectByTest("rules/voting", "TestSelectExtent"), []edit{{"rules/voting/extent.go", " || content.HasKeys(keys)", ""}}},
+		{"an extent omits the range", detectByTest("rules/voting", "TestSelectExtent"), []edit{{"rules/voting/extent.go", "content.Retained.Overlaps(keys) || ", ""}}},
 		{"an accepted marker stands for later evictions", detectByTest("rules/voting", "TestAcceptedMarkerStandsForNoLaterEviction"), []edit{
 			{"rules/voting/forgotten.go", " && s.FindPresence(s.Marker) != PresenceGone", ""},
 		}},

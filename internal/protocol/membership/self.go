@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
@@ -54,6 +55,19 @@ func (w *ownRecordWriter) SetAddresses(addresses []string) {
 	if w.repairSelf() {
 		w.views.publishView()
 	}
+}
+
+// SetExtent publishes extent, if the node's record is still expected. Like a new address, that needs no lease and supersedes no change of state.
+func (w *ownRecordWriter) SetExtent(expected *identity.Member, extent placement.Extent) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.directory.getSelf() != expected || !expected.IsPresent() || w.leases.isDuplicated {
+		return
+	}
+	next := expected.WithAddresses(w.selectAddresses(expected))
+	next.SetExtent(extent)
+	w.storeSelf(new(next.Sign(w.network.Authority, w.key)))
+	w.views.publishView()
 }
 
 // ErrStaleEvent means that the node's record has changed, or does not allow the event.

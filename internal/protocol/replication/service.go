@@ -118,7 +118,7 @@ func New(dependencies Config) *Service {
 func (s *Service) Start() {
 	for _, run := range []func(){
 		s.comparisons.runRepair, s.deferrals.runDeferralPolls, s.comparisons.runPeriodicChecks, s.Joiner.runJoin,
-		s.maintainer.runMaintenance, s.Replacer.runScrub, s.HandOver.runHandOver, s.alarms.runRevokedHoldersAlarm,
+		s.maintainer.runMaintenance, s.Replacer.runScrub, s.HandOver.runHandOver, s.alarms.runRevokedHoldersAlarm, s.config.runExtentUpdates,
 	} {
 		s.config.Runtime.Go(run)
 	}

@@ -14,6 +14,7 @@ func TestLimitSearchRadius(t *testing.T) {
 	earlier := slices.Repeat([]*identity.Member{{State: identity.StateActive, Incarnation: 1}}, 100)
 	later := slices.Repeat([]*identity.Member{{State: identity.StateActive, Incarnation: 2}}, 100)
 	joining := []*identity.Member{{State: identity.StateJoining, Incarnation: 1}}
+	recovered := slices.Repeat([]*identity.Member{{State: identity.StateActive, Incarnation: identity.Generation(1).GetFounderIncarnation()}}, 100)
 	for name, testCase := range map[string]struct {
 		nearest          []*identity.Member
 		radius, expected int
@@ -24,6 +25,7 @@ func TestLimitSearchRadius(t *testing.T) {
 		"an equal radius":    {earlier, FallbackSearchRadius, FallbackSearchRadius, true},
 		"only later members": {later, 101, 101, false},
 		"behind later ones":  {slices.Concat(later, earlier), 201, 100 + FallbackSearchRadius, true},
+		"recovered founders": {slices.Concat(later, recovered), 201, 100 + FallbackSearchRadius, true},
 		"a joining member":   {slices.Concat(joining, earlier), 102, 1 + FallbackSearchRadius, true},
 	} {
 		actual, isLimited := LimitSearchRadius(slices.Values(testCase.nearest), func(tenure Tenure) bool { return tenure.Incarnation == 1 }, testCase.radius)

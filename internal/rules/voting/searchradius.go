@@ -8,8 +8,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
 
-// FallbackSearchRadius is how many members from before a recovery of the network or an accepted loss end the search.
-// Those events leave no evidence for another radius.
+// FallbackSearchRadius is how many members from before a recovery of the network or an accepted loss count whatever their extents.
+// It excludes no member: behind those, MayStoreKeys decides.
 const FallbackSearchRadius = 64
 
 // GetActivation returns the cellreport.NewActivation of member, which is active.
@@ -28,16 +28,12 @@ func IsOriginalFounder(member *identity.Member) bool {
 // A member behind quorum.GroupSize active ones was in the group only before one of those became active. That rules out a founder
 // that has always been active, and the asker has the records from before each activation for which isCovered is true.
 func ComputeSearchRadius(nearest iter.Seq[*identity.Member], isCovered func(activation Tenure) bool, maxRadius int) int {
-	radius, coveredCount, recoveredCount := 1, 0, 0
+	radius, coveredCount := 1, 0
 	for member := range nearest {
-		switch {
-		case member.GetState() != identity.StateActive:
-		case IsOriginalFounder(member), isCovered(GetActivation(member)):
+		if member.GetState() == identity.StateActive && (IsOriginalFounder(member) || isCovered(GetActivation(member))) {
 			coveredCount++
-		case member.Incarnation != 0 && member.GetRelativeIncarnation() == 0:
-			recoveredCount++
 		}
-		if coveredCount == quorum.GroupSize || recoveredCount == FallbackSearchRadius || radius == maxRadius {
+		if coveredCount == quorum.GroupSize || radius == maxRadius {
 			break
 		}
 		radius++
@@ -45,15 +41,17 @@ func ComputeSearchRadius(nearest iter.Seq[*identity.Member], isCovered func(acti
 	return radius
 }
 
-// LimitSearchRadius returns the rank in nearest of the FallbackSearchRadius-th active member whose tenure precedes an accepted loss,
-// and true. It returns radius and false if that is lower. Later members do not count: they can have displaced the holder of a later record.
+// LimitSearchRadius returns the rank in nearest of the FallbackSearchRadius-th active member that has founded a recovered network or
+// precedes an accepted loss, and true. It returns radius and false if that is lower. Later members do not count: they can have displaced
+// the holder of a later record before it has published its extent.
 func LimitSearchRadius(nearest iter.Seq[*identity.Member], precedesLoss func(Tenure) bool, radius int) (limit int, isLimited bool) {
 	rank, precedingCount := 0, 0
 	for member := range nearest {
 		if rank++; rank > radius {
 			break
 		}
-		if member.GetState() == identity.StateActive && precedesLoss(Tenure{Position: member.Position(), Incarnation: member.Incarnation}) {
+		isRecoveredFounder := member.Incarnation != 0 && member.GetRelativeIncarnation() == 0
+		if member.GetState() == identity.StateActive && (isRecoveredFounder || precedesLoss(Tenure{Position: member.Position(), Incarnation: member.Incarnation})) {
 			precedingCount++
 		}
 		if precedingCount == FallbackSearchRadius {

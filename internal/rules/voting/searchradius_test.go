@@ -29,7 +29,7 @@ func TestComputeSearchRadius(t *testing.T) {
 		"covered activations":    {slices.Concat(repeat(newcomer, 2), repeat(founder, 3), repeat(covered, 20)), 9},
 		"a later activation":     {slices.Concat(repeat(reactivated, 1), repeat(covered, 20)), 8},
 		"a joining member":       {slices.Concat(repeat(joining, 1), repeat(founder, 20)), 8},
-		"a recovered network":    {slices.Concat(repeat(newcomer, 5), repeat(recovered, 100)), 5 + FallbackSearchRadius},
+		"a recovered network":    {slices.Concat(repeat(newcomer, 5), repeat(recovered, 100)), 106},
 	} {
 		isCovered := func(activation Tenure) bool { return activation == GetActivation(&covered) }
 		if actual := ComputeSearchRadius(slices.Values(testCase.nearest), isCovered, math.MaxInt); actual != testCase.expected {

@@ -1,44 +1,73 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
-	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
-// The holders answer every request, but their own offers and queries do not reach the group. See journal/bugs/recovery-search-radius.md.
-func TestKnownBugRecoveryForgetsHoldersBehind64Founders(t *testing.T) {
+// displaceHoldersBeyondLimit returns a saved record whose holders are behind voting.FallbackSearchRadius members, and its group,
+// which has space from its next start. The holders answer every request, but their own offers and queries do not arrive.
+func (f *guardFixture) displaceHoldersBeyondLimit(beforeDrops func()) (lacking *trackedRecord, group []*member) {
+	f.joinAtOffsets(24, groupSize, defaultCapacityBytes)
+	_, lacking = f.joinFullWaves(f.saveDenseRecords(), 2, groupSize)
+	for range voting.FallbackSearchRadius - 2*groupSize + 2 {
+		f.joinAtOffset(20, denseRecordSize)
+	}
+	f.inspectSyncedDisks()
+	holders, nearest := f.listHolders(lacking.Key), f.listNearest(lacking.Key, f.members)
+	hasNearHolder := slices.ContainsFunc(nearest[:voting.FallbackSearchRadius+1], func(m *member) bool { return slices.Contains(holders, m) })
+	f.require(len(holders) > 0 && !hasNearHolder, "%.8s is on %v, expected only members behind the search radius", lacking.Key, holders)
+	beforeDrops()
+	for _, m := range nearest[:groupSize] {
+		m.capacityBytes = defaultCapacityBytes
+	}
+	for _, method := range []wire.Method{wire.MethodPush, wire.MethodQueryProver, wire.MethodAwaitProver} {
+		f.dropRequests(method, func(sender, _ *member) bool { return slices.Contains(holders, sender) })
+	}
+	return lacking, nearest[:groupSize]
+}
+
+func TestRecoveryFindsHoldersBehind64Founders(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "recovery-search-radius", groupSize, func(f *guardFixture) error {
-		f.joinAtOffsets(24, groupSize, defaultCapacityBytes)
-		_, lacking := f.joinFullWaves(f.saveDenseRecords(), 2, groupSize)
-		for range voting.FallbackSearchRadius - 2*groupSize + 2 {
-			f.joinAtOffset(20, denseRecordSize)
-		}
-		f.inspectSyncedDisks()
-		holders, nearest := f.listHolders(lacking.Key), f.listNearest(lacking.Key, f.members)
-		hasNearHolder := slices.ContainsFunc(nearest[:voting.FallbackSearchRadius+1], func(m *member) bool { return slices.Contains(holders, m) })
-		f.require(len(holders) > 0 && !hasNearHolder, "%.8s is on %v, expected only members behind the search radius", lacking.Key, holders)
-		f.removeMemberTables(f.members)
-		for _, m := range nearest[:groupSize] {
-			m.capacityBytes = defaultCapacityBytes
-		}
-		for _, method := range []wire.Method{wire.MethodPush, wire.MethodQueryProver, wire.MethodAwaitProver} {
-			f.dropRequests(method, func(sender, _ *member) bool { return slices.Contains(holders, sender) })
-		}
-		delete(f.recordsByKey, lacking.Key) // checkAbsentVote would end the run before the read returns.
+	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
+		lacking, _ := f.displaceHoldersBeyondLimit(func() { f.removeMemberTables(f.members) })
 		f.recoverNetwork(f.members, authority.RecoveryOptions{})
 		f.startAndWaitForVotes(f.members)
 		f.sleep(f.networkFile.DepartureTimeout())
-		if err := f.readThrough(f.members[0], lacking.Key); errors.Is(err, api.ErrNotFound) {
-			return fmt.Errorf("a saved record is on %v, and its read returned: %w", holders, err)
-		}
-		return nil
+		f.requireRead("after the recovery", f.members[0], lacking.Key, nil)
+	})
+}
+
+func TestAcceptedLossFindsHoldersBehind64Members(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
+		f.requireSnapshot()
+		lacking, group := f.displaceHoldersBeyondLimit(func() {
+			f.requireOverdueSnapshot()
+			f.acceptLoss(record.RangeSet{record.FullRange})
+			f.sleep(settleDuration)
+		})
+		f.wipeAndRestart(group)
+		f.requireRead("after the loss of the group", f.members[0], lacking.Key, nil)
+	})
+}
+
+// The member has published its extent, and crashes before any comparison.
+func TestDistantEvictionAfterARecoveryStallsNoCell(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", voting.FallbackSearchRadius+groupSize, func(f *guardFixture) {
+		f.removeMemberTables(f.members)
+		f.dropRequests(wire.MethodSummarize, func(_, _ *member) bool { return true })
+		f.recoverNetwork(f.members, authority.RecoveryOptions{})
+		f.sleep(settleDuration)
+		nearest := f.listNearest(record.Key{denseKeyPrefix}, f.members)
+		f.destroyMember(nearest[len(nearest)-1])
+		f.removeFilters()
+		f.waitForNotFound(nearest[0])
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
@@ -37,8 +38,8 @@ func (v *View) walkNearestActive(key record.Key) iter.Seq[*identity.Member] {
 // ListDistant returns the members that can have a saved record of cell which no checkpoint lists, within maxRadius active members of
 // either end. isCovered is as in voting.ComputeSearchRadius.
 //
-// An accepted loss in cell was signed after the latest snapshot. It waives only the evictions that this snapshot omits,
-// and only members that this snapshot lists count towards the end of the search.
+// An accepted loss in cell was signed after the latest snapshot. It waives only the evictions that this snapshot omits.
+// Behind voting.LimitSearchRadius, only the members whose extents rule out the cell are left out.
 func (v *View) ListDistant(cell record.Range, isCovered func(voting.Tenure) bool, maxRadius int) (distant DistantMembers) {
 	var waived retirement.Listing
 	if v.GetLostKeys().Covers(cell) {
@@ -47,22 +48,37 @@ func (v *View) ListDistant(cell record.Range, isCovered func(voting.Tenure) bool
 	var evicted []*identity.Member
 	for _, key := range []record.Key{cell.First, cell.Last} {
 		radius := voting.ComputeSearchRadius(v.walkNearestActive(key), isCovered, maxRadius)
-		radius, isLimited := voting.LimitSearchRadius(v.walkNearestActive(key), waived.Lists, radius)
+		limit, isLimited := voting.LimitSearchRadius(v.walkNearestActive(key), waived.Lists, radius)
+		if isLimited && radius == maxRadius {
+			radius = voting.ComputeSearchRadius(v.walkNearestActive(key), isCovered, UnlimitedRadius)
+		}
 		distant.IsTruncated = distant.IsTruncated || radius == maxRadius && !isLimited
-		isInRadius := v.newNearbyFilter(key, radius)
+		isInRadius, isInLimit := v.newNearbyFilter(key, radius), v.newNearbyFilter(key, limit)
+		isExcluded := func(member *identity.Member) bool {
+			return isLimited && !isInLimit(member.Certificate.GetRingPositions()) && !voting.MayStoreKeys(member, cell)
+		}
 		for position := range v.PresentRing.WalkNearest(key) {
 			member := v.GetMember(position)
-			if distant.Present = append(distant.Present, member); !isInRadius(member.Certificate.GetRingPositions()) {
+			if !isExcluded(member) {
+				distant.Present = append(distant.Present, member)
+			}
+			if !isInRadius(member.Certificate.GetRingPositions()) {
 				break
 			}
 		}
 		if len(v.Evicted) > 0 {
-			evicted = v.evictionIndex.appendNearest(evicted, key, isInRadius)
+			evicted = append(evicted, slices.DeleteFunc(v.evictionIndex.appendNearest(nil, key, isInRadius), isExcluded)...)
 		}
 	}
 	distant.Present = sortDistinct(distant.Present)
 	distant.Evicted = slices.DeleteFunc(listDepartedTenures(sortDistinct(evicted)), waived.Omits)
 	return distant
+}
+
+// NeedsExtent reports whether the local record must have a current extent, because it has one, or ListDistant may consult it.
+func (v *View) NeedsExtent() bool {
+	isAfterLoss := identity.ExtractGeneration(v.Self.Incarnation) > 0 || len(v.GetLostKeys()) > 0
+	return v.Self.IsPresent() && (v.Self.GetExtent() != placement.UnboundedExtent || isAfterLoss && v.ActiveCount >= voting.FallbackSearchRadius)
 }
 
 // ListRequiredActivations returns those that a checkpoint of cell must cover: of every nearby member but the original founders.
