@@ -29,7 +29,8 @@ func newNetworkRecoverCommand() *cobra.Command {
 		Short: "Restart a network that has lost its member tables, and print the positions of the members that do not answer",
 		Long: "Restart a network that has lost its member tables, and print the positions of the members that do not answer.\n" +
 			"The members that the gateway reaches become the founders of a new generation. Any other admitted member may have the\n" +
-			"last copy of a record, so missing keys get 503 until each has started, or \"fenwick revoke --accept-loss\" has declared it lost.",
+			"last copy of a record, so missing keys get 503 until each has started, or \"fenwick network accept-loss\" has declared it lost.\n" +
+			"That includes the members which a ledger from a backup may lack.",
 		Args: cobra.NoArgs,
 	}
 	gateway := addGatewayFlags(command)
@@ -37,6 +38,7 @@ func newNetworkRecoverCommand() *cobra.Command {
 	registrarDirectories := addRegistrarDirectoryFlag(command)
 	var options authority.RecoveryOptions
 	command.Flags().BoolVar(&options.AssumesStopped, "assume-stopped", false, "declare that no member which does not answer is running; needed if they are 5 or more")
+	command.Flags().BoolVar(&options.AssumesCurrentLedger, "assume-current-ledger", false, "declare that the ledger has every admitted member; if that is false, their records get 404")
 	command.Flags().BoolVar(&options.IsForced, "force", false, "proceed although members hold leases, or the ledger lacks members that the gateway or a notary knows")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		connection, err := gateway.newClient()
@@ -84,7 +86,11 @@ func newNetworkRecoverCommand() *cobra.Command {
 		}
 		command.PrintErrln("The network has started, and its members vote once they have caught up.")
 		if len(plan.Silent) > 0 {
-			command.PrintErrf("Missing keys get 503 until the %d listed members have started, or \"fenwick revoke --accept-loss\" has declared them lost.\n", len(plan.Silent))
+			command.PrintErrf("Missing keys get 503 until the %d listed members have started, or \"fenwick network accept-loss --silent FILE\" has declared them lost.\n", len(plan.Silent))
+		}
+		if plan.Body.MayOmitMembers {
+			command.PrintErrf("The ledger has %d members, and one from a backup could lack others. Missing keys get 503 until you rule that out, "+
+				"or accept their loss, with \"fenwick network accept-loss --unlisted\".\n", len(plan.Body.Founders)+len(plan.Body.Others))
 		}
 		return nil
 	}

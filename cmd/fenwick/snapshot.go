@@ -91,12 +91,19 @@ func prepareSnapshot(command *cobra.Command, connection *client.Client, isForced
 
 func newAcceptLossCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "accept-loss --gateway URL FIRST-LAST...", Short: "Declare retired members' copies in ranges of keys lost", Args: cobra.MinimumNArgs(1),
+		Use: "accept-loss --gateway URL [FIRST-LAST...]", Short: "Declare the copies of retired members, or of those that missed a recovery, lost",
 		Long: "Declare the copies of retired members in ranges of keys lost. A group that has lost its checkpoints cannot rule out\n" +
-			"such copies, so it answers 503 for missing keys, and its alarm names the range. It then answers 404.",
+			"such copies, so it answers 503 for missing keys, and its alarm names the range. It then answers 404.\n" +
+			"After \"network recover\", pass --silent or --unlisted in place of ranges. Those members are not revoked, and can join again.",
 	}
 	directory, gateway := addAuthorityDirectoryFlag(command, new(string)), addGatewayFlags(command)
+	silent := addSilentLossFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if silent.isSet() == (len(arguments) > 0) {
+			return errors.New("expected either ranges of keys, or --silent or --unlisted")
+		} else if silent.isSet() {
+			return silent.acceptLoss(command, *directory, gateway)
+		}
 		var keys record.RangeSet
 		for _, argument := range arguments {
 			parsed, err := parseKeyRange(argument)

@@ -61,11 +61,16 @@ func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 	cluster.runDevnet("restart", late.Name)
 	waitForPlacement(t, listKeys(records), nodes[:groupSize+1])
 	requireMissingKey(client.ErrUnavailable)
-	runCommand(t, slices.Concat([]string{"revoke", "--accept-loss"}, flags, listPositionTexts(lost))...)
+	silentFile := filepath.Join(t.TempDir(), "silent.txt")
+	requireNoError(t, os.WriteFile(silentFile, []byte(strings.Join(silent, "\r\n")), 0o600))
+	if output := runCommand(t, append([]string{"network", "accept-loss", "--silent", silentFile, "--unlisted"}, flags...)...); !strings.Contains(output, "2 silent members") {
+		t.Errorf("the command printed %q, expected the 2 members that have not started", output)
+	}
 	requireMissingKey(client.ErrNotFound)
+	runCommand(t, slices.Concat([]string{"revoke", "--accept-loss"}, flags, listPositionTexts(lost))...)
 
 	// The backup has neither that generation nor the revocations.
-	if output := runCommand(t, "network", "recover", "--force", "--authority-dir", backup, "--gateway", entry.Gateway); output != "" {
+	if output := runCommand(t, "network", "recover", "--force", "--assume-current-ledger", "--authority-dir", backup, "--gateway", entry.Gateway); output != "" {
 		t.Errorf("the restored authority waits for %q, expected nobody", output)
 	}
 	waitForPlacement(t, listKeys(records), nodes[:groupSize+1])

@@ -30,6 +30,18 @@ func init() {
 		{"a record of an earlier generation counts as an answer", inMembership("TestOnlyAnAcceptedLossReplacesAnAnswer"), []edit{
 			{"protocol/membership/recovery.go", " && generation.Includes(member.Incarnation)", ""},
 		}},
+		{"every ledger counts as current", detectByTest("testing/sim", "TestRecoveryFromAnOldLedgerWaitsForUnlistedHolders"), []edit{
+			{"protocol/membership/recovery.go", "if snapshot.MayOmitMembers {", "if false {"},
+		}},
+		{"a member that has started is declared lost", detectByTest("cli/authority", "TestSilentLossDeclaresOnlySilentMembersOfTheCurrentGeneration"), []edit{
+			{"cli/authority/silentloss.go", "isInTable[member.Position] = true", "isInTable[member.Position] = false"},
+		}},
+		{"a declared loss applies to any snapshot", detectByTest("core/identity", "TestSilentLossAppliesOnlyToItsSnapshot"), []edit{
+			{"core/identity/silentloss.go", " || statement.Sequence != uint64(header.Generation)", ""},
+		}},
+		{"a declared loss leaves a former holder", detectByTest("testing/sim", "TestSilentLossEndsTheWaitAndExcludesNobody"), []edit{
+			{"protocol/membership/directory.go", ", known == nil && d.recovery.isDeclaredLost(tenure)", ""},
+		}},
 		{"nobody dials an unanswered member", detectByTest("testing/sim", "TestRecoveryReachesMembersThatStartWithOldTables"), []edit{
 			{"protocol/membership/answerpoll.go", "p.runtime.Go(poll.runProbes)", ""},
 		}},

@@ -90,7 +90,7 @@ func init() {
 			{"rules/retirement/statements.go", " || accepted.Marker != marker", ""},
 		}},
 		{"retired members become unanswered", byMembership("TestMemberThatAnsweredARecoveryStaysAnsweredOnceRetired"), []edit{
-			{"protocol/membership/directory.go", "d.recovery.unanswered = nil", ""},
+			{"protocol/membership/directory.go", "d.recovery.finish()", ""},
 		}},
 		{"a snapshot needs fewer checkpoints", detectByTest("testing/sim", "TestSnapshotWaitsForCheckpoints"), []edit{
 			{"server/snapshotter/coverage.go", "coveringCount < quorum.Intersecting", "coveringCount < quorum.Intersecting-1"},

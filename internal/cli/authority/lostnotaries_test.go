@@ -1,12 +1,11 @@
 package authority
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // recoverWithoutNotary returns an authority after a recovery, and a notary that was silent in it.
@@ -35,13 +34,23 @@ func TestRestoredAuthorityRevivesNoRevokedNotary(t *testing.T) {
 	}
 }
 
-func TestKnownBugRecoveryEndsNotarization(t *testing.T) {
-	authority, notary := recoverWithoutNotary(t)
-	_, err := authority.Revoke([]string{notary.String()}, identity.RevocationLost)
+func TestRecoveryKeepsNotarization(t *testing.T) {
+	authority, members, reports := openForRecovery(t)
+	plan, snapshot, err := authority.Recover(members, reports[1:], RecoveryOptions{})
 	requireSuccess(t, err)
-	var symptom error
-	if !slices.Contains(identity.ListCountersigners(authority.network), notary) {
-		symptom = errors.New("the countersignatures of a notary that has only lost its disk do not count")
+	importRecoveredTable(authority, members[1:], snapshot)
+	notary := members[0].PublicKey
+	if _, err := authority.Revoke([]string{notary.String()}, identity.RevocationLost); err == nil || !strings.Contains(err.Error(), "--silent") {
+		t.Errorf("the revocation of a silent notary returned %v, expected a refusal that names --silent", err)
 	}
-	knownbug.Expect(t, "recovery-ends-notarization", symptom)
+	declared, _, err := authority.AcceptSilentLoss(plan.Silent)
+	requireSuccess(t, err)
+	if len(declared.Loss.Indexes) != 1 || !slices.Contains(identity.ListCountersigners(authority.network), notary) {
+		t.Errorf("%d members are declared lost, expected only the notary, whose countersignatures still count", len(declared.Loss.Indexes))
+	}
+	_, err = authority.Revoke([]string{notary.String()}, identity.RevocationStolenAndLost)
+	requireSuccess(t, err)
+	if slices.Contains(identity.ListCountersigners(authority.network), notary) {
+		t.Error("the countersignatures of a stolen key count")
+	}
 }

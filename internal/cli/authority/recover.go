@@ -21,6 +21,8 @@ func (a *Authority) Recover(members []api.Member, reports []api.ProcessReport, o
 	// The import would hide this from a repetition of the command.
 	if err := a.checkLedger(members, reports); err != nil && !options.IsForced {
 		return plan, nil, err
+	} else if err != nil {
+		options.AssumesCurrentLedger = false
 	}
 	if _, err := a.ImportMembers(members); err != nil {
 		return plan, nil, err

@@ -23,6 +23,8 @@ var (
 type RecoveryOptions struct {
 	// AssumesStopped is identity.SnapshotBody.AssumesStopped.
 	AssumesStopped bool
+	// AssumesCurrentLedger is the opposite of identity.SnapshotBody.MayOmitMembers.
+	AssumesCurrentLedger bool
 	// IsForced waives ErrLeasesHeld and ErrOutdatedLedger.
 	IsForced bool
 }
@@ -56,7 +58,9 @@ type RecoveryPlan struct {
 func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 	plan := RecoveryPlan{
 		Generation: input.chooseGeneration(),
-		Body:       identity.SnapshotBody{Revocations: input.Network.Revocations, AssumesStopped: input.AssumesStopped},
+		Body: identity.SnapshotBody{
+			Revocations: input.Network.Revocations, AssumesStopped: input.AssumesStopped, MayOmitMembers: !input.AssumesCurrentLedger,
+		},
 	}
 	isGone, isKeyRevoked := map[placement.Position]bool{}, map[identity.PublicKey]bool{}
 	for _, revocation := range input.Network.Revocations {

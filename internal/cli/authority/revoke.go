@@ -59,7 +59,7 @@ func (a *Authority) Revoke(targets []string, kind identity.RevocationKind) ([]id
 			}
 		}
 	}
-	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations), a.checkFinishedLeaves(revocations)); err != nil {
+	if err := cmp.Or(a.checkRemainingCertificates(isRevoked), a.checkRemainingMembers(revocations), a.checkFinishedLeaves(revocations), a.checkSilentNotaries(revocations)); err != nil {
 		return nil, err
 	}
 	if err := a.saveRevocations(revocations); err != nil {

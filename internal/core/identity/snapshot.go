@@ -49,6 +49,8 @@ type SnapshotBody struct {
 	AssumesStopped bool `cbor:"4,keyasint,omitempty"`
 	// Contacts has the last known addresses of Others.
 	Contacts []SnapshotContact `cbor:"5,keyasint,omitempty"`
+	// MayOmitMembers is false only if the authority has declared that its ledger is current. Nothing else can show that.
+	MayOmitMembers bool `cbor:"6,keyasint,omitempty"`
 }
 
 // SnapshotContact is a member to notify of the generation.

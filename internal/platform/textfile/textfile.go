@@ -36,8 +36,11 @@ func readLimited(path string, maxSize int64) ([]byte, error) {
 
 // ReadLines returns the trimmed lines of the file at path, except blank lines and those that start with "#".
 // A line ends in LF, CRLF or CR.
-func ReadLines(path string) ([]string, error) {
-	content, err := Read(path)
+func ReadLines(path string) ([]string, error) { return ReadLargeLines(path, MaxSize) }
+
+// ReadLargeLines is ReadLines for a file of up to maxSize bytes.
+func ReadLargeLines(path string, maxSize int64) ([]string, error) {
+	content, err := readLimited(path, maxSize)
 	var lines []string
 	for line := range strings.Lines(strings.ReplaceAll(string(content), "\r", "\n")) {
 		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {

@@ -27,8 +27,8 @@ type answerPoller struct {
 
 // startAnswerPoll starts a poll that ends with the node's generation, or once every member has answered.
 func (p *answerPoller) startAnswerPoll() {
-	if len(p.publisher.GetLocalState().Unanswered) > 0 {
-		poll := answerPoll{answerPoller: p, generation: p.directory.getGeneration()}
+	poll := answerPoll{answerPoller: p, generation: p.directory.getGeneration()}
+	if len(p.publisher.GetLocalState().Unanswered) > 0 || len(poll.listContacts()) > 0 {
 		p.runtime.Go(poll.run)
 		p.runtime.Go(poll.runProbes)
 	}
@@ -52,10 +52,11 @@ func (p answerPoll) run() {
 func (p answerPoll) drawUnanswered() []placement.Position {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if p.directory.recovery.generation != p.generation {
+	recovery := &p.directory.recovery
+	if recovery.header.Generation != p.generation || recovery.unansweredCount == 0 {
 		return nil
 	}
-	return drawSample(p.runtime, slices.Clone(p.directory.recovery.unanswered), membertable.TombstonePageSize)
+	return recovery.listUnanswered(sched.DrawInt(p.runtime, len(recovery.listed)), membertable.TombstonePageSize)
 }
 
 // fetchRecords returns the valid records that peer has for positions, and those from before their revocations.
@@ -104,13 +105,12 @@ func (p answerPoll) runProbes() {
 	}
 }
 
-// listContacts returns the unanswered members for which the snapshot has addresses.
+// listContacts returns the unanswered members for which the snapshot has addresses, including those that are declared lost.
 func (p answerPoll) listContacts() (members []*identity.Member) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	for _, contact := range p.directory.recovery.contacts {
-		_, isUnanswered := slices.BinarySearchFunc(p.directory.recovery.unanswered, contact.Position, placement.Position.Compare)
-		if isUnanswered && p.directory.recovery.generation == p.generation {
+		if p.directory.recovery.getState(contact.Position) != stateAnswered && p.directory.recovery.header.Generation == p.generation {
 			certificate := identity.Certificate{PublicKey: contact.PublicKey, Position: contact.Position}
 			members = append(members, &identity.Member{Certificate: certificate, Addresses: contact.Addresses})
 		}

@@ -142,6 +142,7 @@ func (d *memberDirectory) setSnapshot(snapshot *identity.Snapshot) {
 		return isAnswer(d.table.FindMember(position), snapshot.Generation) || isAnswer(d.table.RevokedRecords[position], snapshot.Generation)
 	}
 	d.recovery, d.isFounder = newRecoveryProgress(snapshot, d.runtime.Now(), hasAnswered), map[placement.Position]bool{}
+	d.recovery.applyLosses(d.features.GetSet())
 	for index := range snapshot.Founders {
 		d.isFounder[snapshot.Founders[index].Record.Position()] = true
 	}
@@ -156,7 +157,7 @@ func (d *memberDirectory) FindPresence(tenure voting.Tenure, keys record.Range) 
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	switch known := d.table.FindEntry(tenure.Position); {
-	case d.table.IsLossAccepted(tenure, keys):
+	case d.table.IsLossAccepted(tenure, keys), known == nil && d.recovery.isDeclaredLost(tenure):
 		return voting.PresenceGone
 	case known == nil:
 	case known.Member.IsPresent():
@@ -187,7 +188,7 @@ func (d *memberDirectory) HasEstablishedTable() bool {
 // unless every member had answered. The caller holds mutex.
 func (d *memberDirectory) finishRecovery() {
 	if d.table.Retirement.Mark.Marker.IsMarker() {
-		d.recovery.unanswered = nil
+		d.recovery.finish()
 	}
 }
 

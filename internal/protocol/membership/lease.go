@@ -221,7 +221,7 @@ func (l *leaseHolder) noteUndecidedDispute(incarnation uint64) {
 // excludesEarlierGeneration applies lease.GenerationStart to round. The caller holds mutex.
 func (l *leaseHolder) excludesEarlierGeneration(round *lease.Round) bool {
 	return lease.GenerationStart{
-		UnansweredCount: len(l.directory.recovery.unanswered), HasStarted: len(l.holder.Basis.Panel) > 0 || round.ExcludesStaleSide(),
+		UnansweredCount: l.directory.recovery.unansweredCount, HasStarted: len(l.holder.Basis.Panel) > 0 || round.ExcludesStaleSide(),
 		AssumesStopped: l.directory.recovery.assumesStopped, Elapsed: round.SentAt.Sub(l.directory.recovery.enteredAt),
 	}.ExcludesEarlierGeneration(l.network.LeaseDuration())
 }

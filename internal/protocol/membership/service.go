@@ -195,6 +195,9 @@ func (s *Service) ApplyStatements() {
 	s.retirer.requestPass()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.recovery.applyLosses(s.features.GetSet()) {
+		s.views.deferChange()
+	}
 	if s.features.isOutdated() {
 		s.updateLocalState(func(localState *LocalState) { localState.LeaseExpiry = 0 })
 	}

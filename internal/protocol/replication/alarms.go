@@ -113,6 +113,9 @@ func (s *alarmSet) describeMissingHolders(keys record.Range, evicted []voting.Te
 			"a read that finds no copy there is unavailable until they return; member %s was evicted recently and may only be slow, "+
 			"so the node's status names a remedy only after %v", keys.First, keys.Last, evicted[index].Position, s.Network.DepartureTimeout())
 	}
+	if text := s.describeSilentMembers(evicted); text != "" {
+		return text
+	}
 	isRetired := func(tenure voting.Tenure) bool { return s.Membership.ResolveTenure(tenure).IsMarker() }
 	named := slices.DeleteFunc(slices.Clone(evicted), isRetired)
 	if len(named) == len(evicted) {
@@ -131,6 +134,23 @@ func (s *alarmSet) describeMissingHolders(keys record.Range, evicted []voting.Te
 	}
 	return "possible data loss: some groups have lost their checkpoints, so retired members may have the only copies of records; " +
 		"a read that finds no copy there is unavailable until the authority runs " + command
+}
+
+// describeSilentMembers returns the alarm for those of evicted that have had no record since a recovery of the network, or "" without any.
+func (s *alarmSet) describeSilentMembers(evicted []voting.Tenure) string {
+	view := s.Membership.GetLocalState().View
+	index := slices.IndexFunc(evicted, func(tenure voting.Tenure) bool {
+		return slices.Contains(view.Unanswered, tenure.Position) && s.Membership.FindMember(tenure.Position) == nil
+	})
+	switch {
+	case index < 0:
+		return ""
+	case evicted[index].Position == identity.UnlistedPosition:
+		return "possible data loss: the ledger of the network's recovery may have lacked members, which may have the only copies of records; " +
+			"a read that finds no copy is unavailable until the authority runs \"fenwick network accept-loss --unlisted\""
+	}
+	return fmt.Sprintf("possible data loss: members that were silent in the network's recovery, such as %s, may have the only copies of records; "+
+		"a read that finds no copy is unavailable until they start, or the authority runs \"fenwick network accept-loss --silent FILE\"", evicted[index].Position)
 }
 
 // isJoinBlocked reports whether the node is joining, and is too small, full or unreachable for that.

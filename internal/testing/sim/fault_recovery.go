@@ -30,6 +30,7 @@ func (s *simulation) removeMemberTables(members []*member) {
 // signRecovery returns the snapshot that "fenwick network recover" signs with the gateway of entry, if the ledger has admitted.
 func (s *simulation) signRecovery(entry *member, admitted []*member, options authority.RecoveryOptions) (snapshot []byte, err error) {
 	input := authority.RecoveryInput{RecoveryOptions: options, Network: s.networkFile, Now: s.operator.WallTime()}
+	input.AssumesCurrentLedger = len(admitted) == len(s.members) // The operator declares only what is true.
 	var positions []placement.Position
 	for _, m := range admitted {
 		input.Certificates, positions = append(input.Certificates, m.certificate), append(positions, m.certificate.Position)

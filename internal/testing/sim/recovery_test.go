@@ -180,29 +180,6 @@ func TestRecoveryWaitsForALeasedSide(t *testing.T) {
 	})
 }
 
-// See journal/bugs/recovery-from-an-old-ledger.md.
-func TestKnownBugRecoveryFromAnOldLedgerForgetsHolders(t *testing.T) {
-	t.Parallel()
-	runKnownBug(t, "recovery-from-an-old-ledger", groupSize, func(f *guardFixture) error {
-		founders := slices.Clone(f.members)
-		holders := f.joinAtOffsets(0, groupSize, defaultCapacityBytes)
-		saved := f.saveDenseRecords()[0]
-		f.removeMemberTables(f.members)
-		f.restartAndSettle(founders...)
-		snapshot, err := f.signRecovery(founders[0], founders, authority.RecoveryOptions{})
-		f.require(err == nil && f.deliverSnapshot(founders[0], snapshot) == nil, "the recovery has failed: %v", err)
-		f.startAndWaitForVotes(founders)
-		delete(f.recordsByKey, saved.Key) // checkAbsentVote would end the run before the read returns.
-		err = f.readThrough(founders[0], saved.Key)
-		f.startAndWaitForVotes(holders)
-		f.requireReads(founders[0], saved.Key, 0, nil)
-		if errors.Is(err, api.ErrNotFound) {
-			return fmt.Errorf("a saved record was on %v, and its read returned: %w", holders, err)
-		}
-		return nil
-	})
-}
-
 // restartEarlierGeneration recovers a network with the members that had left it, while the others are stopped. It saves a record,
 // and starts those others with their tables. It returns one of them.
 func (f *guardFixture) restartEarlierGeneration(areUnreachable bool) (returned *member, saved *trackedRecord) {

@@ -37,6 +37,7 @@ type View struct {
 	ActiveCount  int
 	JoiningCount int
 	// Unanswered has the first few members that have neither answered since a recovery of the network nor been declared lost.
+	// After those, it has identity.UnlistedPosition while the ledger of the recovery may have lacked members.
 	Unanswered []placement.Position
 	// GetFutureRing returns the ring after every joining member has become active.
 	GetFutureRing func() *placement.Ring
