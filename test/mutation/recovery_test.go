@@ -42,6 +42,9 @@ func init() {
 		{"a declared loss leaves a former holder", detectByTest("testing/sim", "TestSilentLossEndsTheWaitAndExcludesNobody"), []edit{
 			{"protocol/membership/directory.go", ", known == nil && d.recovery.isDeclaredLost(tenure)", ""},
 		}},
+		{"only the time orders a voiding", detectByTest("cli/authority", "TestUninformedAuthorityUndoesNoVoiding"), []edit{
+			{"core/identity/void.go", "rankAdmittedBy | uint64(issuedAt)", "uint64(issuedAt)"},
+		}},
 		{"nobody dials an unanswered member", detectByTest("testing/sim", "TestRecoveryReachesMembersThatStartWithOldTables"), []edit{
 			{"protocol/membership/answerpoll.go", "p.runtime.Go(poll.runProbes)", ""},
 		}},

@@ -51,15 +51,15 @@ func (a *Authority) PlanRegistrarRevocation(
 			return statement, nil, fmt.Errorf("the ledger has no certificate of registrar %s with the position or public key %.80q", registrar, name)
 		}
 	}
-	statement = a.signRegistrarRevocation(registrar, kept, now)
+	sequence := identity.ComputeAdmittedBySequence(now.Unix())
+	if previous := statements.Find(identity.KindRegistrarRevocation, registrar); previous != nil {
+		sequence = max(sequence, previous.Sequence+1)
+	}
+	statement = a.signRegistrarRevocation(registrar, kept, sequence)
 	return statement, targets, statement.Verify(a.network.Authority)
 }
 
-func (a *Authority) signRegistrarRevocation(registrar identity.PublicKey, kept []identity.Certificate, now time.Time) identity.Statement {
-	sequence := uint64(now.Unix())
-	if previous := a.GetStatements().Find(identity.KindRegistrarRevocation, registrar); previous != nil {
-		sequence = max(sequence, previous.Sequence+1)
-	}
+func (a *Authority) signRegistrarRevocation(registrar identity.PublicKey, kept []identity.Certificate, sequence uint64) identity.Statement {
 	return identity.NewRootIssuer(a.key).SignStatement(identity.KindRegistrarRevocation, registrar, sequence, identity.EncodeKeptCertificates(kept))
 }
 
@@ -84,7 +84,8 @@ func (a *Authority) RevokeStolenRegistrars(revocations []identity.Member, now ti
 			return nil, err
 		}
 		isOfOtherIssuer := func(certificate identity.Certificate) bool { return certificate.GetIssuer(a.network.Authority) != key }
-		voiding = append(voiding, a.signRegistrarRevocation(key, slices.DeleteFunc(slices.Clone(certificates), isOfOtherIssuer), now))
+		kept := slices.DeleteFunc(slices.Clone(certificates), isOfOtherIssuer)
+		voiding = append(voiding, a.signRegistrarRevocation(key, kept, identity.ComputeStolenSequence(now.Unix())))
 	}
 	return voiding, a.SaveStatements(voiding...)
 }

@@ -1,16 +1,14 @@
 package authority
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-func TestKnownBugUninformedAuthorityUndoesAVoiding(t *testing.T) {
+func TestUninformedAuthorityUndoesNoVoiding(t *testing.T) {
 	authority, members, _ := openForRecovery(t)
 	key, now := members[0].PublicKey, time.Now()
 	delegation, err := authority.Delegate(DelegationRequest{Role: identity.RoleRegistrar, PublicKey: key, Lifetime: time.Hour, MaxAdmissionCount: 5}, now)
@@ -25,11 +23,29 @@ func TestKnownBugUninformedAuthorityUndoesAVoiding(t *testing.T) {
 	if !onNode.IsCertificateVoid(forged) {
 		t.Fatal("the voiding does not cover the forged certificate")
 	}
-	var symptom error
 	if !onNode.Merge([]identity.Statement{plain}).IsCertificateVoid(forged) {
-		symptom = errors.New("on a node, a later plain revocation supersedes the voiding")
+		t.Error("on a node, a later plain revocation supersedes the voiding")
 	}
-	knownbug.Expect(t, "plain-revocation-undoes-a-voiding", symptom)
+	revokeAsStolen := func(at time.Time) []identity.Statement {
+		authority.network.Statements, authority.members = []identity.Statement{delegation.ToStatement()}, members
+		statements, err := authority.RevokeStolenRegistrars([]identity.Member{identity.NewRevocation(authority.key, members[0].Certificate, identity.RevocationStolen)}, at)
+		requireSuccess(t, err)
+		return statements
+	}
+	first := revokeAsStolen(now)
+	authority.ledger.Certificates = append(authority.ledger.Certificates, forged) // From a gateway that lacks every voiding.
+	later := revokeAsStolen(now.Add(time.Hour))
+	if identity.NewStatementSet(later).IsCertificateVoid(forged) {
+		t.Fatal("the later voiding does not keep the forged certificate")
+	}
+	for name, earlier := range map[string]*identity.StatementSet{"--admitted-by": onNode, "--stolen": identity.NewStatementSet(first)} {
+		if !earlier.Merge(append(later, plain)).IsCertificateVoid(forged) {
+			t.Errorf("a later revocation supersedes the voiding of %s", name)
+		}
+	}
+	if voiding.GetRevocationTime() != now.Unix() || first[0].GetRevocationTime() != now.Unix() {
+		t.Errorf("the voidings have the times %d and %d, expected %d", voiding.GetRevocationTime(), first[0].GetRevocationTime(), now.Unix())
+	}
 }
 
 // Nodes of every release must select the same statement, or their member tables differ.

@@ -43,3 +43,29 @@ func (s *StatementSet) IsCertificateVoid(certificate Certificate) bool {
 	})
 	return !isKept
 }
+
+// The Sequence of a KindRegistrarRevocation has its rank in the top two bits, and then the Unix time of its issue.
+// Every release orders by Sequence alone, so no plain revocation, which has rank 0, supersedes a voiding, even from an uninformed authority.
+const (
+	revocationTimeMask = 1<<62 - 1
+	// rankStolen has the complement of the time, so the earliest applies: a later one may keep certificates that the thief has signed since.
+	rankStolen = 2 << 62
+	// rankAdmittedBy has the operator's own list, so the latest applies.
+	rankAdmittedBy = 3 << 62
+)
+
+// ComputeStolenSequence returns the Sequence of the voiding that follows from the theft of a registrar's key.
+func ComputeStolenSequence(issuedAt int64) uint64 {
+	return rankStolen | ^uint64(issuedAt)&revocationTimeMask
+}
+
+// ComputeAdmittedBySequence returns the Sequence of a voiding with the operator's own list.
+func ComputeAdmittedBySequence(issuedAt int64) uint64 { return rankAdmittedBy | uint64(issuedAt) }
+
+// GetRevocationTime returns the Unix time of issue of s, which has KindRegistrarRevocation.
+func (s *Statement) GetRevocationTime() int64 {
+	if s.Sequence&^revocationTimeMask == rankStolen {
+		return int64(^s.Sequence & revocationTimeMask)
+	}
+	return int64(s.Sequence & revocationTimeMask)
+}

@@ -104,6 +104,7 @@ func TestSelectSnapshot(t *testing.T) {
 		return Draft{Floor: floor, Body: codec.Encode(&body{PreparedAtUnix: preparedAt})}.Sign(issuer)
 	}
 	revocation := authority.SignStatement(identity.KindRegistrarRevocation, registrarKey.Public(), 50, nil)
+	voiding := authority.SignStatement(identity.KindRegistrarRevocation, registrarKey.Public(), identity.ComputeStolenSequence(50), nil)
 	const era = identity.EraLength
 	for name, testCase := range map[string]struct {
 		statements    []identity.Statement
@@ -114,6 +115,8 @@ func TestSelectSnapshot(t *testing.T) {
 		"a malformed one":                 {[]identity.Statement{sign(authority, era, 10), sign(registrar, 2*era+1, 20)}, era},
 		"another generation":              {[]identity.Statement{sign(authority, era, 10), sign(registrar, 1<<32+era, 20)}, era},
 		"a revoked registrar's is latest": {[]identity.Statement{sign(authority, era, 49), sign(registrar, 9*era, 60), revocation}, 9 * era},
+		"a void registrar's is latest":    {[]identity.Statement{sign(authority, era, 49), sign(registrar, 9*era, 60), voiding}, 9 * era},
+		"another follows the voiding":     {[]identity.Statement{sign(authority, era, 50), sign(registrar, 9*era, 60), voiding}, era},
 		"another follows the revocation":  {[]identity.Statement{sign(authority, era, 50), sign(registrar, 9*era, 60), revocation}, era},
 	} {
 		if actual := SelectSnapshot(identity.NewStatementSet(testCase.statements), 0).Floor; actual != testCase.expectedFloor {

@@ -19,7 +19,7 @@ func SelectSnapshot(set *identity.StatementSet, generation identity.Generation) 
 		return cmp.Or(cmp.Compare(b.Sequence, a.Sequence), bytes.Compare(b.Signature[:], a.Signature[:]))
 	})
 	var ofRevoked []*Snapshot
-	var revokedAt []uint64
+	var revokedAt []int64
 	trusted := &Snapshot{}
 	for _, statement := range statements {
 		snapshot, err := ParseSnapshot(statement.Sequence, statement.Body)
@@ -31,10 +31,10 @@ func SelectSnapshot(set *identity.StatementSet, generation identity.Generation) 
 			trusted = snapshot
 			break
 		}
-		ofRevoked, revokedAt = append(ofRevoked, snapshot), append(revokedAt, revocation.Sequence)
+		ofRevoked, revokedAt = append(ofRevoked, snapshot), append(revokedAt, revocation.GetRevocationTime())
 	}
 	for index, snapshot := range ofRevoked {
-		if trusted.PreparedAt.Unix() < int64(revokedAt[index]) {
+		if trusted.PreparedAt.Unix() < revokedAt[index] {
 			return snapshot
 		}
 	}
