@@ -429,7 +429,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A late restore of `prune-log/` made kept logs expire early](bugs/restored-log-expires-kept-logs.md)
 - [A full returner stayed joining in a network without a standard capacity](bugs/returner-with-an-oversized-share.md)
 - [Open: members that missed a recovery restart the earlier generation](bugs/earlier-generation-restarts.md)
-- [Open: a recovery from an old ledger forgets stopped holders](bugs/recovery-from-an-old-ledger.md)
+- [A recovery from an old ledger forgot stopped holders](bugs/recovery-from-an-old-ledger.md)
 - [Open: returners whose eviction nobody can verify skip the join](bugs/returners-with-forgotten-signers.md)
 - [Revocations and joins just after failures blocked evictions](bugs/revocation-and-joins-block-evictions.md)
 - [`revoke` exited 0 when only a revoked member had confirmed it](bugs/revocation-confirmed-by-a-revoked-member.md)
@@ -535,7 +535,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K143: an interrupted eviction and a leave gave a ring of 6](bugs/k143-repeated-vote-leaves-six.md)
 - [K144: failed uploads got an unmodified node refused for a day](bugs/k144-failed-uploads-and-allowances.md)
 - [K145: duplicates used the allowance during a deferred repair](bugs/k145-duplicates-and-allowances.md)
-- [K146: the recovery of an old network (partly fixed)](bugs/k146-recovery-of-an-old-network.md)
+- [K146: the recovery of an old network](bugs/k146-recovery-of-an-old-network.md)
 - [K147: a recovery revoked a running member](bugs/k147-unused-certificate.md)
 - [K148: one `admit` of a6acd1e corrupted an upgraded ledger](bugs/k148-old-binary-corrupts-the-ledger.md)
 - [K149: a restored authority undid an accepted loss, and locked a node out](bugs/k149-restored-authority.md)
@@ -588,10 +588,10 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A kept answer hid the last copy of a record](bugs/kept-answers-hide-a-copy.md)
 - [Slow downloads of files with large chunks were cut off](bugs/large-chunks-outgrow-their-admission.md)
 - [A fork's head replaced a head that the notary had accepted](bugs/pending-head-replaced.md)
-- [A restored authority could undo the voiding of a registrar's certificates (partly open)](bugs/plain-revocation-undoes-a-voiding.md)
+- [A restored authority could undo the voiding of a registrar's certificates](bugs/plain-revocation-undoes-a-voiding.md)
 - [Pruning beside busy loops is slower than at 91e15c3b (open)](bugs/pruning-beside-busy-loops.md)
 - [A read waited behind dials to silent peers](bugs/reads-wait-for-hung-dials.md)
-- [A recovery ends the notarization of old receipts (open)](bugs/recovery-ends-notarization.md)
+- [A recovery ended the notarization of old receipts](bugs/recovery-ends-notarization.md)
 - [A registrar gave late starters the same gaps](bugs/registrar-forgets-late-starters.md)
 - [Small reads widened the read window](bugs/small-reads-widen-the-read-window.md)
 - [A starting node closed its connections to its neighbours](bugs/starting-node-evicts-neighbors.md)

@@ -20,3 +20,13 @@ A model that did not write the argument checked it. Take 8 old members, 7 that h
 The last column is one run, so no rule avoids the 404 there without making every start of a whole network need the authority.
 But the row also covers sides that could connect and have not tried. The old side first dials evicted members and bootstrap peers after a lease duration, and never those that have left.
 Dialing them all before its first absent vote would narrow that, at up to 8,191 dials for each such start. So the row stays an open bug.
+
+## Narrowed again: the old side dials
+
+At its start each node exchanges tables with the departed members between it and the next present one, and then with one that has left per lease duration. The new generation also keeps dialing the members that are declared lost.
+Before, a new generation that lacked the old side's addresses never met it. `TestEarlierGenerationDialsMembersThatHaveLeft` reads from the old side's start on: it got 404 without the change, and gets none with it.
+
+- **Cost.** One dial for each tombstone at a start of the whole network, and at most one for each node and lease duration. No vote waits for them.
+- **Rejected, by reading.** Making the first lease wait for the dials. A dial that fails proves nothing, so the wait must end at a timeout, and the 404 then follows as in the expected-to-fail test, which drops every packet of the new side.
+  It would only cover dials that take longer than a start, and each start of a whole network with one unreachable leaver would take that timeout.
+- **What remains.** The partition of the table above, which includes founders whose addresses the old tables lack, and that race. Each needs a false `--assume-stopped`.

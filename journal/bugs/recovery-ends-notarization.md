@@ -1,4 +1,4 @@
-# A recovery ends the notarization of old receipts (open)
+# A recovery ended the notarization of old receipts
 
 - **Found by** a model that did not write the code, by reading. A unit test repeats it.
 - **Symptom.** After the documented recovery, every receipt whose notaries have all departed is "not notarized" under the current network file. Its date cannot be obtained again.
@@ -9,5 +9,7 @@
 
   A forged receipt that verifies is worse than a valid one that needs renewing. No release has kind 6, and nodes ignore one that exists.
 - **Rejected.** Letting every notary with a lost disk count: a notary that was revoked for lying would count again after `--accept-loss`, and so would each that a release up to a6acd1e has revoked.
-- **Left to try.** An explicit flag for each notary, carried in the revocation itself, and a kind 4 with every other revocation of a notary. That changes the revocation's format, and cannot recall a revocation that the directory and all tables have lost.
-- **Tests.** `TestKnownBugRecoveryEndsNotarization` is expected to fail. `TestRestoredAuthorityRevivesNoRevokedNotary` fails with kind 6.
+- **Fix.** A recovery needs no revocation: [`network accept-loss --silent`](k146-recovery-of-an-old-network.md) declares disks lost and says nothing about keys. What a revocation means is unchanged, so no revoked notary can count again.
+  With a gateway, `revoke --accept-loss` refuses a notary that was silent in the directory's last recovery, unless it gets `--force`.
+- **Cost.** Such a notary counts as one that has left does, until `network delegate --revoke` or a revocation. Notaries that an earlier recovery has revoked stay so.
+- **Tests.** `TestRecoveryKeepsNotarization`. `TestRestoredAuthorityRevivesNoRevokedNotary` fails with kind 6.

@@ -45,6 +45,9 @@ func init() {
 		{"only the time orders a voiding", detectByTest("cli/authority", "TestUninformedAuthorityUndoesNoVoiding"), []edit{
 			{"core/identity/void.go", "rankAdmittedBy | uint64(issuedAt)", "uint64(issuedAt)"},
 		}},
+		{"a starting node dials no departed member", detectByTest("testing/sim", "TestEarlierGenerationDialsMembersThatHaveLeft"), []edit{
+			{"protocol/membership/probe.go", "for p.probeAbsentAtStart(); ; {", "for {"},
+		}},
 		{"nobody dials an unanswered member", detectByTest("testing/sim", "TestRecoveryReachesMembersThatStartWithOldTables"), []edit{
 			{"protocol/membership/answerpoll.go", "p.runtime.Go(poll.runProbes)", ""},
 		}},

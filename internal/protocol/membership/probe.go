@@ -89,13 +89,14 @@ func (p *memberProber) runJoinerDials() {
 // Every member that they know may have left while they were cut off, and they could then never find the network again.
 // It also runs the other jobs that are due once per lease duration.
 func (p *memberProber) runEvictedProbes() {
-	for {
+	for p.probeAbsentAtStart(); ; {
 		sched.Sleep(p.runtime, sched.AddJitter(p.runtime, p.network.LeaseDuration()))
 		for evicted, count := p.listEvictedSuccessors(), 0; len(evicted) > 0 && count < gossipFanout; count++ {
 			index := sched.DrawInt(p.runtime, len(evicted))
 			p.exchanger.SyncTable(evicted[index])
 			evicted = slices.Delete(evicted, index, index+1)
 		}
+		p.probeLeaver()
 		p.probeRevoked()
 		p.probeBootstrapPeers()
 	}
@@ -110,6 +111,30 @@ func (p *memberProber) listEvictedSuccessors() (evicted []*identity.Member) {
 		}
 	}
 	return evicted
+}
+
+// Departed members can have founded a later generation that lacks the addresses of this one, which must then stop voting.
+
+// probeAbsentAtStart exchanges tables with every departed member between this node and the next present one. It never blocks.
+// It precedes the first lease, because a start of the whole network needs no member that knows of that generation.
+func (p *memberProber) probeAbsentAtStart() {
+	for _, member := range p.listDepartedSuccessors() {
+		p.exchanger.SyncTable(member)
+	}
+}
+
+// probeLeaver repeats that for one that has left, which a partition may have hidden at the start. It never blocks.
+func (p *memberProber) probeLeaver() {
+	leavers := slices.DeleteFunc(p.listDepartedSuccessors(), func(member *identity.Member) bool { return len(member.Evictions) > 0 })
+	if len(leavers) > 0 {
+		p.exchanger.SyncTable(leavers[sched.DrawInt(p.runtime, len(leavers))])
+	}
+}
+
+func (p *memberProber) listDepartedSuccessors() []*identity.Member {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return slices.DeleteFunc(p.directory.table.ListAbsentSuccessors(p.position), func(member *identity.Member) bool { return member.State == identity.StateRevoked })
 }
 
 // DialNeighbors connects a node that has held a lease before to its panel and its groups. It never blocks, and may precede Start,

@@ -181,8 +181,8 @@ func TestRecoveryWaitsForALeasedSide(t *testing.T) {
 }
 
 // restartEarlierGeneration recovers a network with the members that had left it, while the others are stopped. It saves a record,
-// and starts those others with their tables. It returns one of them.
-func (f *guardFixture) restartEarlierGeneration(areUnreachable bool) (returned *member, saved *trackedRecord) {
+// and starts those others with their tables. It returns one of them. isDropped selects packets from the new generation to the old.
+func (f *guardFixture) restartEarlierGeneration(isDropped func(*simnet.Packet) bool) (returned *member, saved *trackedRecord) {
 	leavers, stopped := f.members[:groupSize], f.members[groupSize:]
 	f.askToLeave(leavers)
 	f.checkConvergence()
@@ -201,22 +201,36 @@ func (f *guardFixture) restartEarlierGeneration(areUnreachable bool) (returned *
 	f.callThrough(leavers[0], f.writeRecord, saved)
 	f.require(saved.savedAt != 0, "the new generation has not saved %.8s", saved.Key)
 	delete(f.recordsByKey, saved.Key) // checkAbsentVote would end the run before the generations meet.
-	if areUnreachable {
-		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
-			return slices.Contains(leavers, sender) && slices.Contains(stopped, receiver)
-		})
-	}
+	f.dropPackets(func(packet *simnet.Packet, sender, receiver *member) bool {
+		return slices.Contains(leavers, sender) && slices.Contains(stopped, receiver) && isDropped(packet)
+	})
 	for _, m := range stopped {
 		f.startNode(m)
 	}
-	f.sleep(f.networkFile.DepartureTimeout())
 	return stopped[0], saved
 }
 
 func TestRecoveryReachesMembersThatStartWithOldTables(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", 2*groupSize+1, func(f *guardFixture) {
-		returned, saved := f.restartEarlierGeneration(false)
+		returned, saved := f.restartEarlierGeneration(func(*simnet.Packet) bool { return false })
+		f.dropRequests(wire.MethodCompareMembers, func(sender, receiver *member) bool { // The old side's own probes would hide a lack of the others.
+			return identity.ExtractGeneration(sender.getIncarnation()) < identity.ExtractGeneration(receiver.getIncarnation())
+		})
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.requireReads(returned, saved.Key, 0, nil)
+	})
+}
+
+// The new generation's probes do not arrive, as if it lacked the addresses.
+func TestEarlierGenerationDialsMembersThatHaveLeft(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", 2*groupSize+1, func(f *guardFixture) {
+		returned, saved := f.restartEarlierGeneration(func(packet *simnet.Packet) bool {
+			return packet.Request == nil && getMethod(packet) == wire.MethodGossip
+		})
+		f.require(f.waitUntil(time.Minute, time.Millisecond, returned.isServing), "%v has not started", returned)
+		f.requireReads(returned, saved.Key, f.networkFile.DepartureTimeout(), nil, api.ErrUnavailable)
 		f.requireReads(returned, saved.Key, 0, nil)
 	})
 }
@@ -225,7 +239,8 @@ func TestRecoveryReachesMembersThatStartWithOldTables(t *testing.T) {
 func TestKnownBugEarlierGenerationRestarts(t *testing.T) {
 	t.Parallel()
 	runKnownBug(t, "earlier-generation-restarts", 2*groupSize+1, func(f *guardFixture) error {
-		returned, saved := f.restartEarlierGeneration(true)
+		returned, saved := f.restartEarlierGeneration(func(*simnet.Packet) bool { return true })
+		f.sleep(f.networkFile.DepartureTimeout())
 		if err := f.readThrough(returned, saved.Key); errors.Is(err, api.ErrNotFound) {
 			return fmt.Errorf("the read of a record of the new generation through %v returned: %w", returned, err)
 		}
