@@ -23,7 +23,7 @@ Dialing them all before its first absent vote would narrow that, at up to 8,191 
 
 ## Narrowed again: the old side dials
 
-At its start each node exchanges tables with the departed members between it and the next present one, and then with one that has left per lease duration. The new generation also keeps dialing the members that are declared lost.
+At its start each node exchanges tables with up to 16 of the departed members between it and the next present one, and then with one that has left per lease duration. The new generation also keeps dialing the members that are declared lost.
 Before, a new generation that lacked the old side's addresses never met it. `TestEarlierGenerationDialsMembersThatHaveLeft` reads from the old side's start on: it got 404 without the change, and gets none with it.
 
 - **Cost.** One dial for each tombstone at a start of the whole network, and at most one for each node and lease duration. No vote waits for them.

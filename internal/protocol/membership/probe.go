@@ -115,10 +115,13 @@ func (p *memberProber) listEvictedSuccessors() (evicted []*identity.Member) {
 
 // Departed members can have founded a later generation that lacks the addresses of this one, which must then stop voting.
 
-// probeAbsentAtStart exchanges tables with every departed member between this node and the next present one. It never blocks.
+// maxStartProbeCount keeps the dials of a node with thousands of tombstones from delaying those of its panel.
+const maxStartProbeCount = 16
+
+// probeAbsentAtStart exchanges tables with the departed members between this node and the next present one. It never blocks.
 // It precedes the first lease, because a start of the whole network needs no member that knows of that generation.
 func (p *memberProber) probeAbsentAtStart() {
-	for _, member := range p.listDepartedSuccessors() {
+	for _, member := range drawSample(p.runtime, p.listDepartedSuccessors(), maxStartProbeCount) {
 		p.exchanger.SyncTable(member)
 	}
 }

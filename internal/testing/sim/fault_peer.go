@@ -263,7 +263,7 @@ func (s *simulation) sendMalformedRequests() {
 	s.filterPackets(time.Second+s.drawOutage(), func(packet *simnet.Packet) {
 		isFrequent := getMethod(packet) == wire.MethodHeartbeat || getMethod(packet) == wire.MethodPing
 		if packet.Request != nil || !sender.isServing() || packet.From == sender.certificate.PublicKey || packet.To == sender.certificate.PublicKey ||
-			s.drawChance(0.7) || isFrequent && s.drawChance(0.9) {
+			s.drawChance(0.7) || isFrequent && s.drawChance(0.9) || s.membersByKey[packet.To] == nil { // An old departure has no process.
 			return
 		}
 		run, peer, request := sender.run, s.membersByKey[packet.To].getPeer(), s.corruptMessage(packet.Message)
