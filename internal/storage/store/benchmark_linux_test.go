@@ -209,7 +209,7 @@ func BenchmarkSyncEnds(b *testing.B) {
 	for _, writerCount := range []int{1, 64} {
 		for _, syncEnds := range []bool{false, true} {
 			b.Run(fmt.Sprintf("writers=%d/sync_ends=%t", writerCount, syncEnds), func(b *testing.B) {
-				s, records := openRealStore(b, b.TempDir(), Options{SyncEnds: syncEnds}), drawEqualRecords(b.N, 4<<10)
+				s, records := openRealStore(b, b.TempDir(), Options{SyncEnds: &syncEnds}), drawEqualRecords(b.N, 4<<10)
 				b.ResetTimer()
 				putConcurrently(b, s, records, writerCount)
 			})

@@ -3,15 +3,30 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"sync/atomic"
 
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
-// The ends file has a catalog entry for the open segment of each lane. Without Options.SyncEnds it is not synced, so it is current
-// after the end of a process, and may be as old as the catalog after a power loss.
+// The ends file has a catalog entry for the open segment of each lane. It tells the loss of an entry after the cataloged end from a torn write.
 //
-// Invariant: an end is written only after the entries before it are durable, so it never makes a torn write a loss.
+// Invariants:
+//   - An end is written only after the entries before it are durable, so it never makes a torn write a loss.
+//   - The end of a copy is durable before a receipt or a proof covers that copy.
 const endsName = directoryName + "/ends"
+
+// endLog is the state of the ends file.
+type endLog struct {
+	// file may be nil. It is constant after Open.
+	file vfs.File
+	// recordedCount counts the calls of recordEnd, the first durableCount of which are durable.
+	recordedCount, durableCount atomic.Uint64
+	// needsCatalog reports that file lacks an end, so that only the catalog can make it durable.
+	needsCatalog atomic.Bool
+	// mutex is held while durableCount advances.
+	mutex sched.Mutex
+}
 
 // openEnds advances the ends of the unsealed segments in catalog. Without room or with a damaged inode, the store has no ends file.
 func (s *Store) openEnds(catalog map[salt]catalogEntry) {
@@ -33,16 +48,42 @@ func (s *Store) openEnds(catalog map[salt]catalogEntry) {
 	if info.Size < vfs.BlockSize || parser.hasReadError { // A write of a whole block needs no read.
 		_ = s.disk.write(file, block, 0) // An I/O error is sticky.
 	}
-	s.endsFile = file
+	s.ends.file = file
 }
 
-// recordEnd follows the fsync of the lane's entries, and precedes their acknowledgment.
+// recordEnd follows the update of the dataEnd of the lane's segment, and precedes the indexing of its new entries.
 func (l *lane) recordEnd() {
-	if file := l.store.endsFile; file != nil {
-		encoded := appendCatalogEntry(nil, l.writer.segment.salt, catalogEntry{isListed: true, dataEnd: l.writer.getEnd()})
-		_ = l.store.disk.write(file, encoded, int64(l.id)*tombstoneSize) // The catalog follows within catalogInterval.
-		if l.store.options.SyncEnds {
-			_ = l.store.disk.sync(file) // An I/O error is sticky.
+	s, encoded := l.store, appendCatalogEntry(nil, l.writer.segment.salt, catalogEntry{isListed: true, dataEnd: l.writer.getEnd()})
+	if s.ends.file == nil || s.disk.write(s.ends.file, encoded, int64(l.id)*tombstoneSize) != nil {
+		s.ends.needsCatalog.Store(true)
+	}
+	s.ends.recordedCount.Add(1)
+}
+
+// syncEnds returns once the next Open would report the loss of any copy that is indexed now. Concurrent calls share an fsync.
+func (s *Store) syncEnds() error {
+	ends := &s.ends
+	requiredCount := ends.recordedCount.Load()
+	if ends.durableCount.Load() >= requiredCount || !*s.options.SyncEnds {
+		return nil
+	}
+	ends.mutex.Lock()
+	defer ends.mutex.Unlock()
+	if ends.durableCount.Load() >= requiredCount {
+		return nil
+	}
+	coveredCount := ends.recordedCount.Load()
+	if ends.needsCatalog.Swap(false) {
+		if err := s.FlushCatalog(); err != nil {
+			ends.needsCatalog.Store(true)
+			return err
 		}
 	}
+	if ends.file != nil {
+		if err := s.disk.sync(ends.file); err != nil {
+			return err
+		}
+	}
+	ends.durableCount.Store(coveredCount)
+	return nil
 }

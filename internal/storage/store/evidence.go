@@ -25,9 +25,13 @@ func (c DiskCheck) AwaitOtherWrite(timeout time.Duration) {
 	c.store.disk.fs.AwaitEvidence(c.ticket, timeout)
 }
 
-// Finish must follow the reads. It returns nil once a write from after BeginDiskCheck is durable and the store has not failed.
+// Finish must follow the reads. It returns nil once a write from after BeginDiskCheck is durable, the next Open would report
+// the loss of those records, and the store has not failed.
 func (c DiskCheck) Finish() error {
 	err := c.store.disk.fs.Confirm(c.ticket)
+	if err == nil {
+		err = c.store.syncEnds()
+	}
 	return cmp.Or(c.store.GetFailure(), err, c.store.CheckDeviceReads())
 }
 

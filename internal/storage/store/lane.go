@@ -31,7 +31,7 @@ const (
 // laneRequest appends records or, if there are none, seals the open segment.
 type laneRequest struct {
 	records     []record.Record
-	storedBytes int64 // reserved by the caller, and charged to the segment on success
+	storedBytes int64 // reserved by the caller, and then charged to the segment or released
 	// isBackground reports that no client waits for the request.
 	isBackground bool
 
@@ -82,6 +82,7 @@ func (l *lane) submit(request *laneRequest) error {
 
 	startedAt := l.store.runtime.Now()
 	err := l.commitGroup(group)
+	hasUpload := slices.ContainsFunc(group, func(member *laneRequest) bool { return len(member.records) > 0 && !member.isBackground })
 	if l.kind == kindBulk && !slices.ContainsFunc(group, func(member *laneRequest) bool { return !member.isBackground }) {
 		l.store.yieldToUploads(startedAt)
 	}
@@ -91,6 +92,13 @@ func (l *lane) submit(request *laneRequest) error {
 		l.queue[0].signal.Notify()
 	}
 	l.mutex.Unlock()
+	if err != nil {
+		for _, member := range group {
+			l.store.account.Release(member.storedBytes)
+		}
+	} else if hasUpload {
+		err = l.store.syncEnds() // It overlaps the commit of the next group.
+	}
 	for _, follower := range group[1:] {
 		follower.isDone, follower.err = true, err
 		follower.signal.Notify()
@@ -128,13 +136,13 @@ func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull
 	if err != nil {
 		return false, err
 	}
-	l.recordEnd()
 	target, entries, now := l.writer.segment, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
 	s.mutex.Lock()
 	followsPause := target.dataEnd == 0 || now.Sub(target.lastWriteAt) >= idleTimeout/2
 	target.dataEnd, target.lastWriteAt = l.writer.getEnd(), now
 	target.chargedBytes += storedBytes
 	s.mutex.Unlock()
+	l.recordEnd()
 	s.updateInBatches(len(entries), func(index int) {
 		if replaced, isReplacement := s.indexCopy(entries[index]); isReplacement {
 			s.discardCopy(replaced.location)

@@ -22,10 +22,9 @@ type Options struct {
 	SegmentBytes int64 `toml:"segment_bytes"`
 	// MaxOpenFiles is the most idle segment files kept open for reading, 256 by default.
 	MaxOpenFiles int `toml:"max_open_files"`
-	// SyncEnds reports the loss of a record from the last 10 s before a power loss, which otherwise passes as a torn write.
-	// It is off because each commit then takes two fsyncs in a row, and the record is fetched again either way.
-	// Turn it on to test a disk or a filesystem: see journal/bugs/k14-torn-tail-hides-loss.md.
-	SyncEnds bool `toml:"sync_ends"`
+	// SyncEnds, which is true by default, has the loss of a record from the last 10 s before a power loss reported. It costs
+	// a second fsync before each receipt. Turn it off only for comparisons: see journal/bugs/k14-torn-tail-hides-loss.md.
+	SyncEnds *bool `toml:"sync_ends"`
 	// IgnoreUploadLatency keeps hand-off writes, proof reads and holes from waiting for small uploads. Where many nodes share a saturated device,
 	// that shortens the pruning of a join wave by up to a tenth. It is off because it doubles the median latency of uploads meanwhile.
 	// Turn it on if freeing space is more urgent than uploads: see journal/decisions/wave-timeline.md.
@@ -36,6 +35,7 @@ type Options struct {
 
 func (o Options) applyDefaults() (Options, error) {
 	o.SegmentBytes, o.MaxOpenFiles = cmp.Or(o.SegmentBytes, defaultSegmentBytes), cmp.Or(o.MaxOpenFiles, defaultMaxOpenFiles)
+	o.SyncEnds = cmp.Or(o.SyncEnds, new(true))
 	if o.SegmentBytes < minSegmentBytes || o.SegmentBytes > maxSegmentBytes {
 		return o, fmt.Errorf("store option segment_bytes is %d, expected %d to %d", o.SegmentBytes, minSegmentBytes, maxSegmentBytes)
 	}

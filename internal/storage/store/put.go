@@ -103,9 +103,6 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 		defer s.uploads.addPending(-1)
 	}
 	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes, isBackground: priority != quota.PriorityClient})
-	if err != nil {
-		s.account.Release(storedBytes)
-	}
 	s.catalogSignal.Notify()
 	return err
 }

@@ -75,8 +75,8 @@ type Store struct {
 	files   *fileCache
 	lanes   [laneCount]lane
 	log     tombstoneLog
-	// endsFile may be nil. It is constant after Open, and so is epochs.
-	endsFile vfs.File
+	ends    endLog
+	// epochs is constant after Open.
 	epochs   []logEpochID
 	throttle atomic.Pointer[func(bytes int, isCompaction bool)]
 	// streamMutex is held while a large batch starts the reads of a buffer. directSlots has a permit for each of directQueueDepth.
@@ -161,6 +161,7 @@ func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options 
 		disk:           &disk{runtime: runtime, fs: monitor, account: account},
 		files:          &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
 		log:            tombstoneLog{mutex: sched.NewMutex(runtime)},
+		ends:           endLog{mutex: sched.NewMutex(runtime)},
 		streamMutex:    sched.NewMutex(runtime),
 		admissionMutex: sched.NewMutex(runtime),
 		holeMutex:      sched.NewMutex(runtime),
@@ -227,7 +228,7 @@ func (s *Store) Close() error {
 
 func (s *Store) closeFiles() (err error) {
 	s.files.closeAll()
-	for _, file := range []vfs.File{s.log.file, s.endsFile} {
+	for _, file := range []vfs.File{s.log.file, s.ends.file} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}

@@ -62,10 +62,14 @@ func TestConcurrentPutsShareSyncs(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		first := makeEqualRecords(2, 1, 1000)
 		f.putEach(first) // This creates and catalogs the segment.
-		syncCount := 0
-		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+		syncCount, endsSyncCount := 0, 0
+		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
 			if operation == memfs.OperationSync {
-				syncCount++
+				if name == endsName {
+					endsSyncCount++
+				} else {
+					syncCount++
+				}
 				f.sleep(time.Millisecond)
 			}
 			return nil
@@ -75,8 +79,8 @@ func TestConcurrentPutsShareSyncs(t *testing.T) {
 			tasks.Go(func() { f.putEach(single) })
 		}
 		tasks.Wait()
-		if syncCount > 2 {
-			t.Errorf("100 concurrent Puts made %d fsyncs, expected at most 2", syncCount)
+		if syncCount > 2 || endsSyncCount > 2 {
+			t.Errorf("100 concurrent Puts made %d fsyncs of records and %d of ends, expected at most 2 of each", syncCount, endsSyncCount)
 		}
 		f.checkContent(append(records, first...))
 	})

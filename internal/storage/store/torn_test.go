@@ -4,11 +4,13 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
@@ -95,25 +97,61 @@ func TestLossOfTheLastUploadAfterAKillIsReported(t *testing.T) {
 	}
 }
 
-// truncateLastUpload returns an error if the store does not report the loss.
-func truncateLastUpload(t *testing.T, options Options) (symptom error) {
-	runWithStore(t, options, testCapacityBytes, func(f *fixture) {
-		records := makeEqualRecords(1, 2, 2000)
-		f.putEach(records)
-		f.kill()
-		f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
-		f.restart()
-		if f.checkContent(records[:1]); len(f.ListLosses()) == 0 {
-			symptom = errors.New("an acknowledged record is missing, and ListLosses is empty")
+func TestTruncationOfTheLastAcknowledgedCopyIsALoss(t *testing.T) {
+	upload := func(f *fixture, last []record.Record) { f.putEach(last) }
+	for name, testCase := range map[string]struct {
+		priority    quota.Priority
+		acknowledge func(f *fixture, last []record.Record)
+	}{
+		"upload": {quota.PriorityClient, upload},
+		"upload without room for its end": {quota.PriorityClient, func(f *fixture, last []record.Record) {
+			f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+				if operation == memfs.OperationWrite && name == endsName {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			upload(f, last)
+		}},
+		"upload of a fetched record": {quota.PriorityRepair, func(f *fixture, last []record.Record) {
+			f.check(f.Put(quota.PriorityRepair, last))
+			upload(f, last)
+		}},
+		"proof of a fetched record": {quota.PriorityRepair, func(f *fixture, last []record.Record) {
+			check := f.BeginDiskCheck()
+			f.check(f.Put(quota.PriorityRepair, last))
+			f.check(check.Finish())
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+				records := makeEqualRecords(1, 2, 2000)
+				f.check(f.Put(testCase.priority, records[:1]))
+				testCase.acknowledge(f, records[1:])
+				f.kill()
+				f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
+				killed := f.fs
+				for range 10 { // Each copy keeps another part of the unsynced writes.
+					f.fs = killed.Clone()
+					f.restart()
+					f.checkContent(records[:1])
+					f.checkLoss("start after a power loss", true)
+				}
+			})
+		})
+	}
+}
+
+func TestUploadFailsIfItsEndIsNotDurable(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+			if operation == memfs.OperationSync && name == endsName {
+				return syscall.EIO
+			}
+			return nil
+		})
+		if err := f.Put(quota.PriorityClient, makeRecords(1, 2000)); !errors.Is(err, ErrFailed) {
+			t.Errorf("Put = %v, expected ErrFailed", err)
 		}
 	})
-	return symptom
-}
-
-func TestKnownBugTruncationOfTheLastUploadIsNoLoss(t *testing.T) {
-	knownbug.Expect(t, "truncated-last-upload", truncateLastUpload(t, Options{}))
-}
-
-func TestSyncEndsReportsATruncationOfTheLastUpload(t *testing.T) {
-	requireNoError(t, truncateLastUpload(t, Options{SyncEnds: true}))
 }
