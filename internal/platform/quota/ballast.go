@@ -7,7 +7,9 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
@@ -24,6 +26,15 @@ const (
 	fixedPartCount = 8
 )
 
+const (
+	// A write waits up to ballastTimeout for the other tasks that use or restore the ballast.
+	ballastTimeout      = 10 * time.Second
+	ballastPollInterval = 2 * time.Millisecond
+)
+
+// errBallastInUse does not show whether the filesystem has space.
+var errBallastInUse = fmt.Errorf("%w: another task is using or restoring the reserve", ErrFull)
+
 // ballast is preallocated files that are unlinked when the filesystem is full. An unlink returns every
 // resource that a write can lack: blocks, an inode, metadata space, and the share of each in the user's quota.
 type ballast struct {
@@ -33,6 +44,8 @@ type ballast struct {
 	replacementBytes atomic.Int64
 	// depletionCount rises whenever a part may be missing. restoredCount is its value at the start of the last successful allocation.
 	depletionCount, restoredCount atomic.Int64
+	// failedCount is the value of depletionCount at the start of the last allocation that lacked space.
+	failedCount atomic.Int64
 	// userCount is the number of retries and restorations in progress. A restoration starts only at zero.
 	userCount atomic.Int32
 }
@@ -84,6 +97,9 @@ func (b *ballast) allocate() error {
 	depletionCount := b.depletionCount.Add(1)
 	for _, name := range ballastNames {
 		if err := b.allocatePart(name); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			if vfs.IsNoSpace(err) {
+				b.failedCount.Store(depletionCount)
+			}
 			return fmt.Errorf("allocate reserve of %d bytes: %w", b.getSizeBytes(), WrapNoSpace(err))
 		}
 	}
@@ -126,10 +142,22 @@ func (b *ballast) restore() error {
 		return nil
 	}
 	if !b.userCount.CompareAndSwap(0, 1) {
-		return fmt.Errorf("%w: the filesystem has no space outside the reserve of %d bytes", ErrFull, b.getSizeBytes())
+		return errBallastInUse
 	}
 	defer b.userCount.Add(-1)
 	return b.allocate()
+}
+
+// awaitRestoration is restore, but waits for the other users of the ballast. Concurrent calls share an allocation that began after them.
+func (b *ballast) awaitRestoration(runtime sched.Runtime) error {
+	initialCount := b.depletionCount.Load()
+	err := b.restore()
+	for deadline := runtime.Now().Add(ballastTimeout); errors.Is(err, errBallastInUse) && runtime.Now() < deadline; err = b.restore() {
+		if sched.Sleep(runtime, ballastPollInterval); b.failedCount.Load() > initialCount {
+			return fmt.Errorf("%w: the filesystem has no space outside the reserve of %d bytes", ErrFull, b.getSizeBytes())
+		}
+	}
+	return err
 }
 
 // measureAvailable returns the free space of the filesystem with that of the ballast.

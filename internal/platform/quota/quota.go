@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
@@ -115,6 +116,17 @@ func isConfinedToEntry(err error) bool {
 func (a *Account) Reserve(priority Priority, bytes int64) error {
 	if priority < PriorityReserve {
 		if err := a.ballast.restore(); err != nil {
+			return err
+		}
+	}
+	return a.chargeBytes(priority, bytes)
+}
+
+// ReserveForRecords is Reserve for a write whose refusal tells a client or a peer that the node is full.
+// It therefore waits for the tasks that are using or restoring the ballast, where Reserve refuses at once.
+func (a *Account) ReserveForRecords(runtime sched.Runtime, priority Priority, bytes int64) error {
+	if priority < PriorityReserve {
+		if err := a.ballast.awaitRestoration(runtime); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 const capacityBytes = 64 << 20
@@ -121,26 +120,4 @@ func TestBallastThatIsUsedDuringItsRestorationIsRestoredAgain(t *testing.T) {
 	if fs.GetAllocatedBytes() != account.GetUsedBytes() {
 		t.Errorf("%d bytes are allocated, expected the account's %d", fs.GetAllocatedBytes(), account.GetUsedBytes())
 	}
-}
-
-func TestKnownBugRestorationOfTheBallastRefusesAClient(t *testing.T) {
-	fs := memfs.New(1)
-	account := openAccount(t, fs, capacityBytes)
-	var result error = syscall.ENOSPC
-	if err := account.RetryWithReserve(func() (err error) { err, result = result, nil; return err }); err != nil {
-		t.Fatal(err)
-	}
-	var symptom error
-	isInterrupted := false
-	fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.OperationCreate && !isInterrupted {
-			isInterrupted = true
-			symptom = account.Reserve(quota.PriorityClient, 0)
-		}
-		return nil
-	})
-	if err := account.Reserve(quota.PriorityClient, 0); err != nil || !isInterrupted || symptom != nil && !errors.Is(symptom, quota.ErrFull) {
-		t.Fatalf("Reserve = %v, isInterrupted = %t and the concurrent Reserve = %v, expected nil, true, and nil or ErrFull", err, isInterrupted, symptom)
-	}
-	knownbug.Expect(t, "K124", symptom)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/vfstest"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // fillVolume opens a store on volume, and uploads 48 MB of mixed sizes, which it returns in key order.
@@ -112,13 +111,7 @@ func checkFreedSpace(t *testing.T, options Options) {
 			}
 			requireRecords(t, s, records[len(records)/3:])
 			if testCase.resource == "blocks" {
-				write := func() error { return s.Put(quota.PriorityClient, makeRecords(4, record.MaxSize)) }
-				err := write()
-				if testCase.typeName == "btrfs" && errors.Is(err, quota.ErrFull) { // See TestKnownBugRestorationOfTheBallastRefusesAClient.
-					waitUntil(t, func() bool { return write() == nil })
-					knownbug.Expect(t, "K124", err)
-				}
-				requireNoError(t, err)
+				requireNoError(t, s.Put(quota.PriorityClient, makeRecords(4, record.MaxSize)))
 			}
 		})
 	}

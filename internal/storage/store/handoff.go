@@ -44,12 +44,12 @@ type Reservation struct {
 // ReserveSpace charges quota.PriorityRepair for those of entries that fit, and returns them. The caller must call Release.
 func (s *Store) ReserveSpace(entries []record.Entry) (reservation *Reservation, fitting []record.Entry) {
 	reservation, fitting = &Reservation{account: s.account}, make([]record.Entry, 0, len(entries))
-	if s.account.Reserve(quota.PriorityRepair, 0) != nil {
+	if s.account.ReserveForRecords(s.runtime, quota.PriorityRepair, 0) != nil {
 		return reservation, nil
 	}
 	for _, entry := range entries {
 		storedBytes := getStoredBytes(int(entry.Size))
-		if storedBytes <= s.account.GetAvailableBytes(quota.PriorityRepair) && s.account.Reserve(quota.PriorityRepair, storedBytes) == nil {
+		if storedBytes <= s.account.GetAvailableBytes(quota.PriorityRepair) && s.account.ReserveForRecords(s.runtime, quota.PriorityRepair, storedBytes) == nil {
 			fitting, reservation.heldBytes = append(fitting, entry), reservation.heldBytes+storedBytes
 		}
 	}

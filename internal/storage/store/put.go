@@ -92,7 +92,7 @@ func (s *Store) selectMissing(priority quota.Priority, records []record.Record, 
 }
 
 func (s *Store) writeBatch(priority quota.Priority, records []record.Record, storedBytes int64) error {
-	if err := s.account.Reserve(priority, storedBytes); err != nil {
+	if err := s.account.ReserveForRecords(s.runtime, priority, storedBytes); err != nil {
 		return err
 	}
 	s.pendingWriteBytes.Add(storedBytes)
