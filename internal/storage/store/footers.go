@@ -185,7 +185,10 @@ func (s *Store) copyFooters(output vfs.File, segments []*segment, previous *foot
 	var offset int64
 	cachedBytes := map[*segment]int64{}
 	for _, current := range segments {
-		footer, size := previous.findFooter(current.salt), current.computeFileBytes()
+		s.mutex.RLock()
+		size := current.computeFileBytes()
+		s.mutex.RUnlock()
+		footer := previous.findFooter(current.salt)
 		if !footer.matchesFile(size) {
 			footer = cachedFooter{salt: current.salt, offset: vfs.RoundUp(int64(current.dataEnd))}
 			footer.content = make([]byte, size-footer.offset)

@@ -81,20 +81,31 @@ type model struct {
 	workerCount  int
 	isOpenFailed bool
 	isStopping   bool
+	dropsFooters bool
 }
 
 func TestModel(t *testing.T) {
 	for offset := range uint64(*seedCount) {
-		seed := *firstSeed + offset
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			m := newModel(t, seed)
-			defer m.scheduler.Close()
-			for round := 0; round < 12 && !t.Failed(); round++ {
-				m.runProcess()
-			}
-		})
+		runModel(t, *firstSeed+offset, false)
 	}
+}
+
+func TestModelWithDroppedFooters(t *testing.T) {
+	for offset := range uint64(*seedCount+3) / 4 {
+		runModel(t, *firstSeed+offset, true)
+	}
+}
+
+func runModel(t *testing.T, seed uint64, dropsFooters bool) {
+	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+		t.Parallel()
+		m := newModel(t, seed)
+		m.dropsFooters = dropsFooters
+		defer m.scheduler.Close()
+		for round := 0; round < 12 && !t.Failed(); round++ {
+			m.runProcess()
+		}
+	})
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -244,6 +255,9 @@ func (m *model) runWorker() {
 		case draw < 9:
 			m.readBatch(selected)
 		default:
+			if m.dropsFooters {
+				m.store.requestFooterDrops()
+			}
 			m.get(selected[0])
 			m.store.SetRanges(record.RangeSet{{Last: selected[0].Key}})
 		}

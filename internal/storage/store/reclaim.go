@@ -36,7 +36,7 @@ func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error))
 // runReclaimer returns dead space to the filesystem by unlinks and holes, which need no free space.
 func (s *Store) runReclaimer() {
 	s.runTask(s.reclaimSignal, func() (time.Duration, error) {
-		err := s.flushTombstones()
+		err := errors.Join(s.dropFooters(), s.flushTombstones())
 		s.sealSegments()
 		holeDelay := s.takeHoleDelay()
 		err = errors.Join(err, s.freeSegments(holeDelay == 0), s.removeLeftovers(), s.syncFreedSpace(), s.checkpointLog())

@@ -377,7 +377,9 @@ func (l *segmentLoader) indexBatch() {
 
 // sealRecovered cuts off the torn or dead tail of a segment and writes its footer, if the disk has room for it.
 func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size uint32, content *segmentContent) (vfs.FileInfo, error) {
-	if recovered.isRecovered = true; recovered.cataloged.isSealed {
+	// The footer of a sealed segment may have been dropped for its space.
+	shouldWriteFooter := !recovered.cataloged.isSealed || l.hasRoomForFooter(len(content.entries))
+	if recovered.isRecovered = true; recovered.cataloged.isSealed && shouldWriteFooter {
 		if err := l.removeFooterCache(); err != nil {
 			return vfs.FileInfo{}, err
 		}
@@ -388,10 +390,12 @@ func (l *segmentLoader) sealRecovered(recovered *segment, file vfs.File, size ui
 			return vfs.FileInfo{}, err
 		}
 	}
-	var err error
-	writer := segmentWriter{disk: l.disk, file: file, segment: recovered, entries: content.entries}
-	if content.footerSpans, err = writer.writeFooter(nil); err != nil && !errors.Is(err, quota.ErrFull) {
-		return vfs.FileInfo{}, err
+	if shouldWriteFooter {
+		var err error
+		writer := segmentWriter{disk: l.disk, file: file, segment: recovered, entries: content.entries}
+		if content.footerSpans, err = writer.writeFooter(nil); err != nil && !errors.Is(err, quota.ErrFull) {
+			return vfs.FileInfo{}, err
+		}
 	}
 	info, err := file.Stat()
 	l.mutex.Lock()

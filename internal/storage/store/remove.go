@@ -33,7 +33,7 @@ func (s *Store) Remove(keys []record.Key) *Removal {
 		if owner.dead.holeBytes == 0 {
 			owner.firstHoleAt = now
 		}
-		owner.lastRemovalAt = now
+		owner.lastRemovalAt, s.footerDrops = now, footerDropLimit{}
 		s.activity.recordTransfer(now)
 		s.unfinishedOutput.countRemoval(entry)
 		s.reclaimFromDrains(entry, owner)

@@ -79,6 +79,8 @@ type segment struct {
 	hasBounds bool
 	// urgentWasteDivisor, unless zero, replaces wasteDivisor, because removals have run out of space.
 	urgentWasteDivisor int64
+	// isFooterDropDue reports that removals wait for the space of the footer.
+	isFooterDropDue bool
 	// drain is set for a source of a sort or merge that has no other dead space to free.
 	drain *drain
 	// cachedFooterBytes is the space of the segment in the footer cache.

@@ -135,6 +135,7 @@ type Store struct {
 	ancestors []uint64
 	// removalsEndedAt is the latest call of EndRemovals.
 	removalsEndedAt sched.Instant
+	footerDrops     footerDropLimit
 	// holesDueAt, unless zero, is the end of DeferHoles.
 	holesDueAt sched.Instant
 	activity   activity
@@ -325,7 +326,9 @@ func (s *Store) GetStats() Stats {
 		stats.DamagedCount += int64(len(s.losses))
 	}
 	for _, current := range s.segments {
-		stats.UnreclaimedBytes += s.getUnreclaimedBytes(current)
+		if stats.UnreclaimedBytes += s.getUnreclaimedBytes(current); current.isFooterDropDue {
+			stats.UnreclaimedBytes += current.getFooterBytes()
+		}
 	}
 	for _, chargedBytes := range s.leftovers {
 		stats.UnreclaimedBytes += chargedBytes

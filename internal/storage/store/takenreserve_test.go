@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,4 +43,30 @@ func TestKnownBugTakenReserveBlocksAFullStore(t *testing.T) {
 		symptom = fmt.Errorf("%d surplus records and %d unreclaimed bytes remain after an hour", remainingCount, unreclaimedBytes)
 	}
 	knownbug.Expect(t, "K124", symptom)
+}
+
+// Another program has taken the whole reserve, and keeps it.
+func TestStoreWithoutAReserveFreesSpace(t *testing.T) {
+	for name, testCase := range map[string]struct{ count, size int }{"small records": {16_000, 1000}, "large records": {200, 200_000}} {
+		t.Run(name, func(t *testing.T) {
+			runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+				records := makeEqualRecords(1, testCase.count, testCase.size)
+				f.putEach(records)
+				records = sortRecords(records)
+				f.restart()
+				f.sleep(settleTime)
+				f.fillFilesystem()
+				f.consumeSpare(32 << 10)
+				_ = f.account.RetryToReclaim(func() error { return syscall.ENOSPC }) // It releases the rest.
+				f.fillFilesystem()
+				remainingCount := f.pruneConcurrently(records[:len(records)/2], func() {})
+				if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 {
+					t.Errorf("%d surplus records and %d unreclaimed bytes remain, expected none", remainingCount, f.GetStats().UnreclaimedBytes)
+				}
+				f.restart()
+				f.checkLoss("start after a power loss", false)
+				f.checkContent(records[len(records)/2:])
+			})
+		})
+	}
 }
