@@ -20,7 +20,7 @@ func init() {
 			{receipts, "diskCheck.Finish() != nil", "diskCheck.Finish() != nil && false"},
 		}},
 		{"confirmation cancels no audit", detectByTest("testing/sim", "TestAuditIsCheckedAtDeletion/pruner confirms its copy"), []edit{
-			{receipts, "s.CancelAudits(keys...)\n\t\ts.Store.ReadChunks(", "s.Store.ReadChunks("},
+			{receipts, "s.CancelAudits(keys...)\n\t\ts.Store.ConfirmChunks(", "s.Store.ConfirmChunks("},
 		}},
 		{"no hash check of a batched read", detectByTest("testing/sim", "TestBatchReadRepeatsWhatAHolderAltersOrOmits"), []edit{
 			{"protocol/coordinator/readbatch.go", "record.ComputeKey(data) == entry.Key", "true"},

@@ -103,7 +103,7 @@ func (s *Signer) readRecords(keys []record.Key) (attestations []wire.Attestation
 	if s.config.Runtime.Now() >= deadline {
 		return nil, false
 	}
-	s.config.Store.ReadChunks(keys, func(indexes []int, contents [][]byte) bool {
+	s.config.Store.ConfirmChunks(keys, func(indexes []int, contents [][]byte) bool {
 		for position, index := range indexes {
 			attestations = append(attestations, wire.Attestation{Key: keys[index], Size: uint32(len(contents[position]))})
 		}

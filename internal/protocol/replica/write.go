@@ -132,7 +132,7 @@ func (s *Server) confirmCopies(entries wire.EntryList) []wire.Status {
 	diskCheck := s.Store.BeginDiskCheck()
 	err := s.Store.RunRead(diskhealth.ReadWhole, ConfirmationReadTimeout, func() {
 		s.CancelAudits(keys...)
-		s.Store.ReadChunks(keys, func(indexes []int, _ [][]byte) bool {
+		s.Store.ConfirmChunks(keys, func(indexes []int, _ [][]byte) bool {
 			for _, index := range indexes {
 				statuses[index] = wire.StatusOK
 			}

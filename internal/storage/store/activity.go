@@ -19,7 +19,7 @@ const (
 
 // activity tracks the bursts of work that sorting and merging give way to. Store.mutex protects it.
 type activity struct {
-	// lastTransferAt is the latest removal, hand-off batch or large batch read.
+	// lastTransferAt is the latest removal, hand-off batch, proof or large batch read.
 	lastTransferAt sched.Instant
 	// Transfers or heavy uploads have followed each other without a pause from burstStartedAt to lastBurstAt.
 	burstStartedAt, lastBurstAt sched.Instant
@@ -49,6 +49,13 @@ func (a *activity) recordUpload(now sched.Instant, bytes, burstBytes int64) {
 		a.uploadedBytes, a.intervalStartedAt = 0, now
 		a.extendBurst(now)
 	}
+}
+
+func (s *Store) recordTransfer() {
+	now := s.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activity.recordTransfer(now)
 }
 
 func (s *Store) recordRequest() {

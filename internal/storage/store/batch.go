@@ -82,6 +82,12 @@ func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
 // It is the read behind a proof, and so bypasses the page cache. It holds at most two buffers of streamBufferSize, and fills one while it visits the other. Concurrent calls
 // take turns at the disk by whole buffers, and sorting and merging wait for them.
 func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
+	s.recordTransfer()
+	s.readChunks(keys, checkDevice, visit)
+}
+
+// ConfirmChunks is ReadChunks for receipts and checks, which never pause on a busy node. Sorting and merging wait only for a large batch.
+func (s *Store) ConfirmChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
 	s.readChunks(keys, checkDevice, visit)
 }
 
@@ -98,10 +104,7 @@ func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(index
 		totalBytes += item.getExtent().getLength()
 	}
 	if totalBytes >= s.options.getMinSortBytes()/2 {
-		now := s.runtime.Now()
-		s.mutex.Lock()
-		s.activity.recordTransfer(now)
-		s.mutex.Unlock()
+		s.recordTransfer()
 	}
 	unstreamedBytes := int64(maxUnstreamedBytes)
 	if level >= checkDevice {

@@ -7,7 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 )
 
-// DiskCheck establishes that the records that ReadChunks returns after BeginDiskCheck are on a working disk,
+// DiskCheck establishes that the records that ReadChunks or ConfirmChunks returns after BeginDiskCheck are on a working disk,
 // in files that a restart would find. Neither follows from a read, which a read-only device or an unlinked file still serves.
 type DiskCheck struct {
 	store  *Store

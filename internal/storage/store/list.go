@@ -83,7 +83,7 @@ func (s *Store) visitIntactKeys(visit func(record.Key) error) error {
 			break
 		}
 		isIntact := make([]bool, len(keys))
-		s.ReadChunks(keys, visitEach(func(index int, data []byte) { isIntact[index] = record.ComputeKey(data) == keys[index] }))
+		s.ConfirmChunks(keys, visitEach(func(index int, data []byte) { isIntact[index] = record.ComputeKey(data) == keys[index] }))
 		for index, key := range keys {
 			if isIntact[index] {
 				if err := visit(key); err != nil {

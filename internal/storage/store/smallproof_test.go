@@ -1,26 +1,28 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-func TestKnownBugSortRunsBesideSmallProofs(t *testing.T) {
-	var symptom error
-	runWithSlowSort(t, func(s slowSort) {
-		initialBytes := s.GetStats().WrittenBytes
-		s.waitUntil(func() bool { return s.counts[memfs.OperationRead] > 0 })
-		const proofCount = 30
-		for index := range proofCount {
-			s.ReadChunks(getKeys(s.records[index:index+1]), func([]int, [][]byte) bool { return true })
-			s.sleep(idleTimeout / 20)
-		}
-		if actual := s.GetStats().WrittenBytes - initialBytes; actual > moveSyncBytes*5/4 {
-			symptom = fmt.Errorf("the sort wrote %d bytes during %d proofs, expected one step of %d", actual, proofCount, moveSyncBytes)
-		}
-	})
-	knownbug.Expect(t, "sort-beside-small-proofs", symptom)
+func TestSortPausesForSmallProofsButNotForReceipts(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		read        func(*Store, []record.Key, func([]int, [][]byte) bool)
+		shouldPause bool
+	}{"proofs": {(*Store).ReadChunks, true}, "receipts": {(*Store).ConfirmChunks, false}} {
+		runWithSlowSort(t, func(s slowSort) {
+			initialBytes := s.GetStats().WrittenBytes
+			s.waitUntil(func() bool { return s.counts[memfs.OperationRead] > 0 })
+			const readCount = 30
+			for index := range readCount {
+				testCase.read(s.Store, getKeys(s.records[index:index+1]), func([]int, [][]byte) bool { return true })
+				s.sleep(idleTimeout / 20)
+			}
+			if actual := s.GetStats().WrittenBytes - initialBytes; actual <= moveSyncBytes*5/4 != testCase.shouldPause {
+				t.Errorf("the sort wrote %d bytes during %d %s, in steps of %d, expected a pause: %t", actual, readCount, name, moveSyncBytes, testCase.shouldPause)
+			}
+		})
+	}
 }
