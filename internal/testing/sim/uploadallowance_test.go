@@ -158,6 +158,13 @@ func TestRepairDoesNotSpreadAModifiedNodesRecords(t *testing.T) {
 			})
 			return f.storeAndHint(modified, recordCount)
 		},
+		"a leave without pushes": func(f *guardFixture, modified *member) []*trackedRecord {
+			records := f.storeAndHint(modified, recordCount)
+			f.dropRequests(wire.MethodPush, func(_, _ *member) bool { return true })
+			f.askToLeave([]*member{modified})
+			f.sleep(4 * f.networkFile.DepartureTimeout())
+			return records
+		},
 		"a restart and a join": func(f *guardFixture, modified *member) []*trackedRecord {
 			records := f.storeAndHint(modified, recordCount)
 			f.stopNode(f.nearest[1], true)
@@ -173,19 +180,28 @@ func TestRepairDoesNotSpreadAModifiedNodesRecords(t *testing.T) {
 	}
 }
 
-// A comparison that needs the report of a sole source fetches every record that it lists. The modified node can cause one by a leave.
+// A comparison that needs the report of a sole source fetches every record that it lists. A push is stored whole before its samples count.
 func TestKnownBugRepairSpreadsAModifiedNodesRecords(t *testing.T) {
 	t.Parallel()
-	for name, trigger := range map[string]func(*guardFixture, *member){
-		"leave":      func(f *guardFixture, modified *member) { f.askToLeave([]*member{modified}) },
-		"4 restarts": func(f *guardFixture, _ *member) { f.restartAndSettle(f.getGroup()[1:writeQuorum]...) },
+	for name, trigger := range map[string]func(*guardFixture, *member, []*trackedRecord){
+		"one push": func(f *guardFixture, modified *member, records []*trackedRecord) {
+			var offered wire.EntryList
+			for _, item := range records {
+				offered = append(offered, record.Entry{Key: item.Key, Size: uint32(len(item.Data))})
+			}
+			slices.SortFunc(offered, func(a, b record.Entry) int { return a.Key.Compare(b.Key) })
+			f.callHandler(modified, f.nearest[1], wire.Encode(wire.MethodPush, &offered))
+		},
+		"4 restarts": func(f *guardFixture, _ *member, _ []*trackedRecord) {
+			f.restartAndSettle(f.getGroup()[1:writeQuorum]...)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runKnownBug(t, "repair spreads uncharged records", guardMemberCount, func(f *guardFixture) error {
 				modified := f.joinWithAllowance(placement.Position(f.saved.Key))
 				records := f.storeAndHint(modified, 12*allowedRecordCount)
 				f.requireNoSpread(records)
-				trigger(f, modified)
+				trigger(f, modified, records)
 				f.sleep(4 * f.networkFile.DepartureTimeout())
 				spread := slices.DeleteFunc(records, func(item *trackedRecord) bool { return len(f.listHolders(item.Key)) <= 1 })
 				if len(spread) > 10*allowedRecordCount {
