@@ -110,7 +110,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 - [Process-wide costs of a membership event](decisions/process-costs.md)
 - [The tail of reads in a large network](decisions/read-tail.md)
-- [A sort does not yield to small proofs](decisions/sort-beside-small-proofs.md)
+- [A sort yields to proofs of any size](decisions/sort-beside-small-proofs.md)
 - [A fixed against an adaptive rate for background work](decisions/background-rate.md)
 - [Background jobs wait for a short run queue](decisions/run-queue-limit.md)
 - [Hand-off gets no priority over audits](decisions/hand-off-priority.md)

@@ -25,14 +25,30 @@ Every deletion had its outcome. These are single runs on loop devices in memory.
 **Cost.** Two `statfs` calls for each audit. The node's state has half of the `reserve*` files instead of all, which [stalled joins](full-members-with-large-tables.md). No format changes.
 
 **Limits.** A deletion leaves about 80 bytes in the prune log, and frees 89 plus the record's size, so records of a few bytes gain almost nothing. Sizes below 100 bytes are not shown to finish.
-A program that takes each released `reserve*` file at once still blocks the node, which then raises the alarm (`TestKnownBugTakenReserveBlocksAFullStore`). `statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.
+`statfs` does not show a user's quota, so the audits that are committing when that runs out can overdraw the reserve.
 
 **A thin surplus.** A second tester, a model that did not write the code, made 2.3% of 900,000 records of 100 bytes surplus. No segment reached the threshold of 1/32, so the deletions used up the reserve and freed nothing.
 Once half of the part for compactions is used and nothing is due, the segment with the greatest dead share now gets a lower threshold: 512 bytes for each step, which is 1/256 with the smallest steps. The 21,829 surplus records then took 30 s. Open segments are left out: with them, 2 runs stalled with no reserve left, apparently spent on the footer that seals one.
-It costs up to 256 copied bytes for each freed byte with those steps, and 16,384 with the largest reserve, only while removals wait. A surplus below that share of every segment can still use up the reserve, which raises the alarm (`TestKnownBugVeryThinSurplusUsesUpTheReserve`, open): the padding of the outputs could take what such a compaction frees. `TestThinSurplusIsPrunedOnAFullFilesystem` shows the fix.
+It costs up to 256 copied bytes for each freed byte with those steps, and 16,384 with the largest reserve, only while removals wait. A surplus below that share of every segment still used up the reserve: the padding of the outputs could take what such a compaction frees. `TestThinSurplusIsPrunedOnAFullFilesystem` shows the fix.
 
 **No space for state after the pruning.** The same tester stopped a node whose deletions had taken over half of the `reserve*` files. All remaining space had gone to the part for compactions, so the stop left no seal.
 Replaced files may now grow 64 KiB into that part, counted until the state has spare space again, or the process restarts. And while the state has under half of its own part, segments are compacted early, 5 s after the last removal.
 `TestSmallFilesAreSavedAfterRemovalsHaveUsedThePartOfState` and `TestStateRegainsItsReserveAfterRemovals` show the two.
 
-**Tests.** `TestFullStoreFreesTheSpaceOfScatteredRecords`, `TestPruningOfTinyRecordsGainsSpace`, `TestStateCannotTakeTheReserveOfCompactions`, `TestOutcomeIsLoggedOnceThereIsSpace`, `TestBlockedCompactionIsReportedUntilItSucceeds`, and the mutations `removalspace`.
+**Footers as a second reserve.** A footer takes 40 bytes for each record, only saves the next start a scan, and is freed by a truncation, which needs no space. So the footers of a store pay for the deletion of a third of its records, ten times the threshold of a compaction.
+When a removal does not fit and nothing is left to reclaim, the store drops up to 512 KiB of them, those with the least data behind them first. The segment is then as after a crash before its footer, which recovery already handles.
+That ends both the stall of a surplus under 1/256 and that of a node whose whole reserve another program has taken and keeps.
+
+- It skips segments with damaged, unverified or unreadable entries, whose keys only the footer has.
+- Until a record is removed, the delay between drops doubles from a minute to a day. A program that takes all freed space for a week thus adds at most about 5 GB to the next scan.
+- A start writes such a footer again only outside the reserves.
+
+It costs that scan at each start of a node that stays full. Later damage to an entry's header there is a loss without a known key. No format changes.
+Appending the steps of a compaction to one open segment would also have removed their padding, but needs a second way to move records, and helps no node without a reserve. It was not built.
+
+**Open: a program that keeps taking the freed space** (`TestKnownBugTakenReserveBlocksAFullStore`). Footers do not help, because their blocks also pass through the filesystem's free space.
+A deletion must first extend the prune log (P5), and blocks move between files without becoming free only by a rename of a whole file. Preallocated log tails would only postpone the stall.
+A fix would have to recycle dead segments as files of the prune log, the tombstone log and the compactions, which changes all three formats, and fails on btrfs, where every overwrite allocates. It was not built.
+On btrfs a truncation frees only whole extents, so footers are kept there, and a node whose reserve was taken needs some space from its operator.
+
+**Tests.** `TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters`, `TestStoreWithoutAReserveFreesSpace`, `TestDroppedFootersReturnOnlyWithSpace`, `TestModelWithDroppedFooters`, `TestFullStoreFreesTheSpaceOfScatteredRecords`, `TestPruningOfTinyRecordsGainsSpace`, `TestStateCannotTakeTheReserveOfCompactions`, `TestOutcomeIsLoggedOnceThereIsSpace`, `TestBlockedCompactionIsReportedUntilItSucceeds`, and the mutations `removalspace`.

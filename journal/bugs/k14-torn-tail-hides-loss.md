@@ -13,7 +13,11 @@ Once the other 6 disks were empty, the record got 404 while an evicted member ha
 
 - Format 4 writes the segment's end to `store/ends` after each fsync and before the receipt, without an fsync of its own. That survives the end of the process, so after a kill or a panic every such loss is reported (`TestLossOfTheLastUploadAfterAKillIsReported`).
 
-**Still open:** an upload from the last 10 s before a power loss that is truncated or zeroed. The node fetches it again without an alarm.
+- `store/ends` is now fsynced before a receipt or a proof. See [the last fix](#the-second-sync-by-default).
+
+## Earlier attempts
+
+These concern an upload from the last 10 s before a power loss that was truncated or zeroed. The node fetched it again without an alarm.
 Those bytes equal the ones that a crash just before the fsync leaves, so only a second write, which begins after that fsync and is durable before the receipt, can tell the two apart. Written at the same time, it would make every torn write a false loss.
 
 No fix with one fsync per receipt exists, by this argument. The writes that one flush covers can reach the medium in any order. So a power loss during it can leave every other byte as the completed flush would, and the entry missing.
@@ -34,14 +38,14 @@ With that line, the known-bug test reports the loss, and `TestFullStoreOpensServ
 **A size set in advance** needs no second sync: an open segment would be a sparse file of a fixed, cataloged length, so that no torn write could shorten it. That would pass the test, which truncates.
 It was not built. A device that drops a write would then leave zeros in place of a short file, so the likeliest cause would stay hidden, and each seal would need a sync.
 
-**The second sync is now a switch,** `sync_ends` under `[tuning.store]`. `BenchmarkSyncEnds` ran on ext4 on a shared and busy virtual disk, 3 alternating runs of 2,000 uploads of 4 KiB:
+**The second sync became a switch,** `sync_ends` under `[tuning.store]`. `BenchmarkSyncEnds` ran on ext4 on a shared and busy virtual disk, 3 alternating runs of 2,000 uploads of 4 KiB:
 
 | Writers | Off, µs per upload | On |
 | --- | --- | --- |
 | 1 | 228, 179, 407 | 277, 299, 288 |
 | 64 | 21, 15, 17 | 38, 343, 56 |
 
-It stays off: it nearly halves the peak rate of a disk at best, to raise an alarm about a record that is fetched again anyway, and a device that drops one synced write can drop both.
+It stayed off: it nearly halves the peak rate of a disk at best, to raise an alarm about a record that is fetched again anyway, and a device that drops one synced write can drop both.
 A sync only while the lane is idle would pass the test at no cost to that rate, but would leave the bug on every busy node, so it was not built.
 
 On whole nodes, `bench upload --size 4KiB --clients 128` with 12 nodes on 2 cores and that virtual disk saved 2,332, 2,389 and 2,232 uploads/s without it, and 2,603, 2,284 and 2,067 with it, in alternating runs.
@@ -51,6 +55,26 @@ Those runs are bound by the processors, so they show only that it is free while 
 It was designed and not built. A commit that does not fit the 64 KiB prefill still needs the second sync, and so do the lanes and filesystems without a prefill: every large record, and the group commits of a busy node.
 Each seal would also need a sync before it truncates the pattern. A device that drops the write would leave the pattern, and stay hidden.
 
-**Tests.** `TestCompletionWaitsForTheCatalog`, `TestCleanStopCatalogsTheLastUpload` and `TestDamageAfterTheCatalogedEndIsALoss`, each with a mutation. `TestKnownBugTruncationOfTheLastUploadIsNoLoss` is expected to fail. `TestModel` checks that no torn write counts as a loss.
+## The second sync by default
 
-**Cost.** At most one fsync per cell that becomes complete. Concurrent cells share it.
+Three changes made it cheap enough:
+
+- It runs after the group commit has left the lane, so it overlaps the write and fsync of the next group.
+- All lanes share it.
+- Repairs and hand-offs, which give no receipt, skip it. `DiskCheck.Finish` syncs the ends before a proof, a confirmation or the receipt of a duplicate, if any has changed.
+
+If the end cannot be written, as on a full btrfs, the catalog is flushed in its place. A failed sync gives no receipt. The switch ignored both.
+
+**Cost.** `BenchmarkSyncEnds` on ext4 on a shared and busy virtual disk, 3 alternating runs of 3,000 uploads of 4 KiB:
+
+| Writers | Off, µs per upload | On |
+| --- | --- | --- |
+| 1 | 801, 365, 337 | 739, 578, 665 |
+| 64 | 25.4, 21.2, 24.9 | 30.1, 25.5, 29.6 |
+
+A single upload waits for two fsyncs instead of one, and 64 writers lose 16% of their rate. A hard disk, and a disk at its limit of operations, were not measured. `sync_ends = false` restores the old behaviour. No format changes.
+
+**Limit.** A device that drops both synced writes leaves the disk of an earlier time, which is a restore and no damage. Every start after a power loss is already treated as one.
+
+**Tests.** `TestCompletionWaitsForTheCatalog`, `TestCleanStopCatalogsTheLastUpload`, `TestDamageAfterTheCatalogedEndIsALoss` and `TestTruncationOfTheLastAcknowledgedCopyIsALoss`, each with a mutation. `TestModel` checks that no torn write counts as a loss.
+The flush for a completion costs at most one fsync per cell, and concurrent cells share it.

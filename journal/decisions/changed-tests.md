@@ -245,4 +245,4 @@ Models that did not write the changes judged them.
 | `TestRepliesWithoutMergedPanelsCountInOneRound`, `TestActivationLeavesASilentSubjectEvictable`, `TestEvictionAndJoinAboveTheSurveyLimit`, and the test of an undialable member | **Narrower**, following the new rules of activations |
 | K137's test asserts readiness in place of `voting` | **Weaker**, as the fix intends: `/readyz` can answer 200 for a node that does not vote in every cell |
 | `TestPingsOfSeveralRoundsAddUp` runs among 120 members | Accepted. The case of 40 is an expected failure again. |
-| [`TestFreedSpaceReturnsToFilesystem`](../bugs/flaky-freed-space-on-btrfs.md) on btrfs | Out of metadata: accepted. Out of blocks: **weaker**, and accepted only as the marking of an open bug. |
+| [`TestFreedSpaceReturnsToFilesystem`](../bugs/flaky-freed-space-on-btrfs.md) on btrfs | Out of metadata: accepted. Out of blocks: **weaker**, and accepted only as the marking of an open bug. It is strict again since that was fixed. |

@@ -1,7 +1,7 @@
-# A sort does not yield to small proofs
+# A sort yields to proofs of any size
 
 In a join of 100 nodes to 1,000, the disks were at their cap from 20 to 35 s. The newcomers wrote 56 GB and reread 28 GB for 28 GB fetched, because each sorts what it has fetched.
-A sort pauses only for batch reads of at least 512 KiB, and the average audit had 0.6 MB. So the sort was suspected of competing with the proofs.
+A sort paused only for batch reads of at least 512 KiB, and the average audit had 0.6 MB. So the sort was suspected of competing with the proofs.
 
 The samples of that run refute this. These are the means over the machines, each with one newcomer, 10 other nodes and a disk of 150 MB/s. An idle machine wrote about 15 MB in 2 s.
 
@@ -14,5 +14,9 @@ The samples of that run refute this. These are the means over the machines, each
 The cap is reached by the proofs alone, 6 bytes for each freed one. The sort follows them, because enough of them are large.
 Of the writes from 2 to 32 s, idle ones included, 17% fell into intervals in which the newcomer proved at least 4 MB, and 22% into those with 1 to 3 MB.
 
-So the rule is unchanged. Receipts and uploads use the same small reads as proofs, so a sort that yielded to each would wait for its bound of 30 minutes on a busy node.
-A node all of whose proofs are small still sorts beside them: `TestKnownBugSortRunsBesideSmallProofs`. The cost of that was not measured.
+So the rule first stayed as it was. Receipts use the same small reads as proofs, and a sort that yielded to each would wait for its bound of 30 minutes on a busy node.
+
+**Fix.** The caller now tells the two apart. `ReadChunks`, which only the prover calls, pauses a sort at any size, as a removal does. Receipts and the scrub call `ConfirmChunks`, which keeps the threshold.
+`TestSortPausesForSmallProofsButNotForReceipts` shows both, with a mutation.
+
+**Cost.** A node that is challenged at least every 2 s sorts up to 30 minutes later. Neither that nor the gain was measured on a network.

@@ -80,8 +80,12 @@ To test wrong verdicts, 300 random seeds ran with a third of the members as perm
 No check of a saved record failed.
 
 With the worst method above, that is about 6 allowances. **What remains:** a cell that needs the node's report, because fewer than 3 other complete members answer within 0.5 s or the nearby members are asked, fetches all that it lists there.
-The node can cause that alone, by a leave: its neighbours then stored 12 of 12 allowances, as they did after 4 crashes in the group (`TestKnownBugRepairSpreadsAModifiedNodesRecords`).
+After 4 crashes in the group its neighbours stored 12 of 12 allowances (`TestKnownBugRepairSpreadsAModifiedNodesRecords`).
 No rule can refuse that and repair every last copy. `TestLastCopyOnASoleSourceIsRepaired` requires it. Each restart of a neighbour costs 1/256 of an allowance more.
+
+**Wrong guess:** that the node can cause this alone, by a leave. That script stored 27 to 60 of its 60 records, but none in 20 seeds once pushes were dropped.
+A push is stored whole before its samples count, and one of 1 MiB was 10 of that script's allowances. A push has at most 8 MiB, which is 0.08% of the default allowance.
+Metering a push in pieces was not built: concurrent pushes would get around it, and it would slow the leave of a member with a tiny allowance.
 
 ## Steps of metering at dea3615
 

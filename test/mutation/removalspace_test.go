@@ -3,6 +3,7 @@ package mutation
 func init() {
 	const space, commit = "storage/store/removalspace.go", "protocol/prune/commit.go"
 	byStore := func(name string) detector { return detectByTest("storage/store", name) }
+	keepFooters := edit{space, "s.requestFooterDrops()", ""}
 	byPruner := func(name string) detector { return detectByTest("protocol/prune", name) }
 	registerMutations("removalspace", []mutation{
 		{"removals take the space of compactions", byPruner("TestAuditWithoutSpaceDeletesNothing"), []edit{
@@ -13,7 +14,7 @@ func init() {
 			{space, "if space.costBytes > budget.UnreservedBytes {", "if false {"},
 			{space, "if !budget.allowsRemoval(r.costBytes, r.holeBytes) {", "if !budget.allowsRemoval(r.costBytes, r.holeBytes) && false {"},
 			{space, "s.runtime.Now().Add(removalSpaceTimeout)", "s.runtime.Now()"},
-			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"},
+			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}, keepFooters,
 		}},
 		{"a removal ignores that its space was taken", byStore("TestRemovalsWhoseSpaceWasTakenAreNotConfirmed"), []edit{
 			{space, "if !budget.allowsRemoval(r.costBytes, r.holeBytes) {", "if !budget.allowsRemoval(r.costBytes, r.holeBytes) && false {"},
@@ -25,13 +26,17 @@ func init() {
 		{"a blocked compaction is not reported", byStore("TestBlockedCompactionIsReportedUntilItSucceeds"), []edit{
 			{"storage/store/rewriter.go", "r.recordReclaimResult(stepCompaction, err)", ""},
 		}},
-		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "best.urgentWasteDivisor = divisor", ""}}},
+		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "best.urgentWasteDivisor = divisor", ""}, keepFooters}},
 		{"small outputs keep their padding", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{
-			{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}, {space, "best.urgentWasteDivisor = divisor", ""},
+			{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}, {space, "best.urgentWasteDivisor = divisor", ""}, keepFooters,
 		}},
 		{"obsolete tombstones stay while space is short", byStore("TestShortSpaceDropsObsoleteTombstones"), []edit{
-			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}, {space, "best.urgentWasteDivisor = divisor", ""},
+			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}, {space, "best.urgentWasteDivisor = divisor", ""}, keepFooters,
 		}},
+		{"footers pay for no thin surplus", byStore("TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters"), []edit{keepFooters}},
+		{"footers replace no lost reserve", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{keepFooters}},
+		{"footers are dropped without a limit", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/footerdrop.go", " || now < s.footerDrops.dueAt", ""}}},
+		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/recover.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},
 	})
 	registerMutations("stop", []mutation{

@@ -36,6 +36,15 @@ func init() {
 		{"end of an upload is not recorded", detectByTest("storage/store", "TestLossOfTheLastUploadAfterAKillIsReported"), []edit{
 			{"storage/store/lane.go", "l.recordEnd()", ""},
 		}},
+		{"end of an upload is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
+			{"storage/store/lane.go", "err = l.store.syncEnds()", ""},
+		}},
+		{"end of a proved copy is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
+			{"storage/store/evidence.go", "err = c.store.syncEnds()", ""},
+		}},
+		{"end without room is not cataloged", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
+			{"storage/store/ends.go", "s.ends.needsCatalog.Store(true)", ""},
+		}},
 		{"lost gaps are logged late", detectByTest("storage/store", "TestUnpunchedTombstonesHideNoKnownHole"), []edit{
 			{"storage/store/gaps.go", ".lost)) > 0", ".lost)) < 0"},
 		}},

@@ -4,7 +4,13 @@ func init() {
 	const cacheTest = "TestPageCacheHidesNoBadBlock/"
 	registerMutations("store", []mutation{
 		{"proof from the page cache", detectByTest("storage/store", cacheTest+"proof"), []edit{
-			{"storage/store/batch.go", "s.readChunks(keys, checkDevice, visit)", "s.readChunks(keys, checkPath, visit)"},
+			{"storage/store/batch.go", "s.recordTransfer()\n\ts.readChunks(keys, checkDevice,", "s.readChunks(keys, checkPath,"},
+		}},
+		{"confirmation from the page cache", detectByTest("storage/store", cacheTest+"confirmation"), []edit{
+			{"storage/store/batch.go", "{\n\ts.readChunks(keys, checkDevice,", "{\n\ts.readChunks(keys, checkPath,"},
+		}},
+		{"a sort runs beside small proofs", detectByTest("storage/store", "TestSortPausesForSmallProofsButNotForReceipts"), []edit{
+			{"storage/store/batch.go", "s.recordTransfer()\n\ts.readChunks(", "s.readChunks("},
 		}},
 		{"duplicate receipt from the page cache", detectByTest("storage/store", cacheTest+"duplicate receipt"), []edit{
 			{"storage/store/put.go", "checkDevice", "checkPath"},
