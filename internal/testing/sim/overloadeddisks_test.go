@@ -35,7 +35,8 @@ func TestWriteTimeoutDistinguishesOverloadedFromHungDisks(t *testing.T) {
 			for _, m := range f.getGroup()[:3] {
 				nextDelay := test.firstSyncDelay
 				m.disk.trigger = func(operation memfs.Operation, name string) {
-					if operation == memfs.OperationSync && strings.HasPrefix(name, storeDirectory) {
+					// A commit also syncs the ends file, which must not count as the later write.
+					if operation == memfs.OperationSync && strings.HasPrefix(name, storeDirectory) && !strings.HasSuffix(name, "/ends") {
 						delay := nextDelay
 						nextDelay = time.Minute
 						f.sleep(delay)
