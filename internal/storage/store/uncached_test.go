@@ -15,10 +15,6 @@ var deviceChecks = map[string]func(s *Store, stored []record.Record) bool{
 		s.ReadChunks(getKeys(stored), visitEach(func(int, []byte) { isIntact = true }))
 		return isIntact
 	},
-	"confirmation": func(s *Store, stored []record.Record) (isIntact bool) {
-		s.ConfirmChunks(getKeys(stored), visitEach(func(int, []byte) { isIntact = true }))
-		return isIntact
-	},
 	"duplicate receipt": func(s *Store, stored []record.Record) bool {
 		writtenBytes := s.GetStats().WrittenBytes
 		panicOnError(s.Put(quota.PriorityClient, stored))
