@@ -155,12 +155,12 @@ func (c *evictionCollector) requestVotes(view *View, subject *identity.Member, i
 		return nil
 	}
 	tally.WitnessCount = max(tally.WitnessCount, replacements.CountWitnesses())
+	tally.RecentlyEvictedCount = c.grants.countRecentlyEvicted(view, subject.Position(), len(panel), votes)
 	if !tally.IsQuorum() {
-		c.logger.Warn("cannot evict a member, because much of its panel was evicted since its last heartbeat; revoke it if it is lost",
-			"position", subject.Position(), "vote_count", tally.VoteCount, "witness_count", tally.WitnessCount)
-		return nil
-	}
-	if tally.RecentlyEvictedCount = c.grants.countRecentlyEvicted(view, subject.Position(), len(panel), votes); !tally.IsQuorum() {
+		if tally.RecentlyEvictedCount == 0 { // Otherwise waiting may be enough.
+			c.logger.Warn("cannot evict a member, because much of its panel was evicted since its last heartbeat; revoke it if it is lost",
+				"position", subject.Position(), "vote_count", tally.VoteCount, "witness_count", tally.WitnessCount)
+		}
 		return nil
 	}
 	if !c.excludesHiddenGrants(view, subject, tally, &hidden) {
