@@ -12,6 +12,9 @@ A model that did not write the change accepted the first row. It rejected a firs
 **Fix.** `ReserveForRecords` waits up to 10 s for the tasks that use or restore the ballast. Waiting writes share the result of an allocation that began after them, so a full node does not try one for each.
 Admitting a write by `statfs` alone was rejected: under a user's quota it would give clients the part that a compaction has just released.
 
+Beside the simulator's tests on 3 cores, the case "out of blocks" was refused in 20 of 150 unsorted runs before, and in 0 of 500 runs after, 400 of them unsorted.
+The single `ENOSPC` did not recur in either, so its cause is still unknown. A sort that takes the freed space was ruled out: none ran within 4 s of the pruning.
+
 **Cost.** On a full filesystem a refusal waits for the running step of a compaction. Kept logs, network logs and a registrar's slots are still refused at once during a restoration.
 
 **Tests.** `TestUploadWaitsForOtherUsersOfTheBallast` and `TestRefusedUploadsShareARestorationOfTheBallast`, each with a mutation.

@@ -36,12 +36,15 @@ Replaced files may now grow 64 KiB into that part, counted until the state has s
 `TestSmallFilesAreSavedAfterRemovalsHaveUsedThePartOfState` and `TestStateRegainsItsReserveAfterRemovals` show the two.
 
 **Footers as a second reserve.** A footer takes 40 bytes for each record, only saves the next start a scan, and is freed by a truncation, which needs no space. So the footers of a store pay for the deletion of a third of its records, ten times the threshold of a compaction.
-When a removal does not fit and nothing is left to reclaim, the store drops up to 512 KiB of them, those with the least data behind them first. The segment is then as after a crash before its footer, which recovery already handles.
+When under 304 KiB are spare, and a removal, a compaction or a write of the tombstones lacks space, the store drops up to 512 KiB of them, those with the least data behind them first. The segment is then as after a crash before its footer, which recovery already handles.
 That ends both the stall of a surplus under 1/256 and that of a node whose whole reserve another program has taken and keeps.
 
 - It skips segments with damaged, unverified or unreadable entries, whose keys only the footer has.
 - Until a record is removed, the delay between drops doubles from a minute to a day. A program that takes all freed space for a week thus adds at most about 5 GB to the next scan.
 - A start writes such a footer again only outside the reserves.
+
+On real processes, another program took every `reserve*` file and, for 15 s, each freed block, from a node with 60,000 records of 1 KiB. Before, the node on ext4 deleted nothing.
+A first version dropped footers only for removals, and stalled after 747 and 1,786 deletions, behind a compaction without space. Now about 13,600 surplus records took 73 s on ext4 and 137 s on XFS, in single runs, mostly in the delay after the drops that the program took.
 
 It costs that scan at each start of a node that stays full. Later damage to an entry's header there is a loss without a known key. No format changes.
 Appending the steps of a compaction to one open segment would also have removed their padding, but needs a second way to move records, and helps no node without a reserve. It was not built.

@@ -3,7 +3,7 @@ package mutation
 func init() {
 	const space, commit = "storage/store/removalspace.go", "protocol/prune/commit.go"
 	byStore := func(name string) detector { return detectByTest("storage/store", name) }
-	keepFooters := edit{space, "s.requestFooterDrops()", ""}
+	keepFooters := edit{"storage/store/footerdrop.go", "s.requestFooterDrops()", ""}
 	byPruner := func(name string) detector { return detectByTest("protocol/prune", name) }
 	registerMutations("removalspace", []mutation{
 		{"removals take the space of compactions", byPruner("TestAuditWithoutSpaceDeletesNothing"), []edit{
@@ -35,6 +35,7 @@ func init() {
 		}},
 		{"footers pay for no thin surplus", byStore("TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters"), []edit{keepFooters}},
 		{"footers replace no lost reserve", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{keepFooters}},
+		{"a blocked compaction drops no footer", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{{"storage/store/reclaimstall.go", "s.replaceExhaustedReserve()", ""}}},
 		{"footers are dropped without a limit", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/footerdrop.go", " || now < s.footerDrops.dueAt", ""}}},
 		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/recover.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},

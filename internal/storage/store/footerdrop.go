@@ -15,6 +15,8 @@ import (
 // records costs, so footers pay for removals once the reserve is gone: to removals too sparse for a compaction, or to another program.
 
 const (
+	// minReserveBytes covers a step of a compaction, and a removal of minNarrowedCount records.
+	minReserveBytes = minCompactionBytes + 48<<10
 	// One request drops footers until it has freed footerDropBytes, or has added maxScanBytes to the scan of the next Open.
 	footerDropBytes = 2 * minCompactionBytes
 	maxScanBytes    = 256 << 20
@@ -33,6 +35,13 @@ type footerDropLimit struct {
 func (g *segment) getFooterBytes() int64 {
 	footer := extentSet{}.append(extent{uint32(vfs.RoundUp(int64(g.dataEnd))), uint32(g.computeFileBytes())})
 	return footer.subtract(g.punched).getLength()
+}
+
+// replaceExhaustedReserve requests footer drops if the spare space is below minReserveBytes.
+func (s *Store) replaceExhaustedReserve() {
+	if s.account.MeasureSpare().TotalBytes < minReserveBytes {
+		s.requestFooterDrops()
+	}
 }
 
 // requestFooterDrops has the reclaimer drop the footers that cost the least scanning.

@@ -1,6 +1,11 @@
 package store
 
-import "github.com/fenwick-commons/fenwick/internal/platform/sched"
+import (
+	"errors"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+)
 
 // reclaimStep is one of the steps by which surplus becomes free space.
 type reclaimStep int
@@ -30,6 +35,9 @@ func (f failureStreak) isCurrent(now sched.Instant) bool {
 }
 
 func (s *Store) recordReclaimResult(step reclaimStep, err error) {
+	if step != stepRemoval && errors.Is(err, quota.ErrFull) {
+		s.replaceExhaustedReserve()
+	}
 	now := s.runtime.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -23,8 +23,6 @@ const (
 	minCompactionBytes = 2 * minOutputBytes
 	// Below minNarrowedCount records, the fixed part of their log entries is most of the cost.
 	minNarrowedCount = 256
-	// minNarrowedBytes is about the cost of that many.
-	minNarrowedBytes = 48 << 10
 	// minStepGainBytes is the least that each step of an early compaction frees. It covers the padding and log records of its output.
 	minStepGainBytes = 512
 )
@@ -98,8 +96,8 @@ func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (bud
 		if budget.TotalBytes < max(s.account.GetReclaimStepBytes(), 2*minCompactionBytes) && s.GetStats().UnreclaimedBytes == 0 {
 			s.requestEarlyCompaction(budget.Spare)
 		}
-		if reservedBytes == 0 && budget.TotalBytes < minCompactionBytes+min(costBytes, minNarrowedBytes) && s.GetStats().UnreclaimedBytes == 0 {
-			s.requestFooterDrops()
+		if s.GetStats().UnreclaimedBytes == 0 { // Otherwise the step that lacks space makes the request.
+			s.replaceExhaustedReserve()
 		}
 		s.EndRemovals()
 		budget.isReclaiming = reservedBytes > 0 || s.GetStats().UnreclaimedBytes > 0

@@ -47,7 +47,11 @@ func TestKnownBugTakenReserveBlocksAFullStore(t *testing.T) {
 
 // Another program has taken the whole reserve, and keeps it.
 func TestStoreWithoutAReserveFreesSpace(t *testing.T) {
-	for name, testCase := range map[string]struct{ count, size int }{"small records": {16_000, 1000}, "large records": {200, 200_000}} {
+	for name, testCase := range map[string]struct{ count, size, removedCount int }{
+		"small records":  {16_000, 1000, 0},
+		"large records":  {200, 200_000, 0},
+		"due compaction": {16_000, 1000, 2000},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 				records := makeEqualRecords(1, testCase.count, testCase.size)
@@ -55,11 +59,12 @@ func TestStoreWithoutAReserveFreesSpace(t *testing.T) {
 				records = sortRecords(records)
 				f.restart()
 				f.sleep(settleTime)
+				f.remove(records[:testCase.removedCount])
 				f.fillFilesystem()
 				f.consumeSpare(32 << 10)
 				_ = f.account.RetryToReclaim(func() error { return syscall.ENOSPC }) // It releases the rest.
 				f.fillFilesystem()
-				remainingCount := f.pruneConcurrently(records[:len(records)/2], func() {})
+				remainingCount := f.pruneConcurrently(records[testCase.removedCount:len(records)/2], func() {})
 				if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 {
 					t.Errorf("%d surplus records and %d unreclaimed bytes remain, expected none", remainingCount, f.GetStats().UnreclaimedBytes)
 				}
