@@ -568,6 +568,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Three faults of `export` and `restore` in shared and resumed directories](bugs/shared-and-resumed-output-files.md)
 - [Two slow forwarders delayed uploads by 20 s, and failed them](bugs/slow-forwarders-delay-uploads.md)
 - [Open: one slow holder delays a batch read by 3.5 s](bugs/slow-holder-delays-batch-reads.md)
+- [`receipt verify --file` accepted a truncated file](bugs/part-of-a-file-matches-a-receipt.md)
+- [The commands did not unescape the path of a deposit link](bugs/escaped-deposit-links.md)
 - [100 withheld records stopped every restore](bugs/withheld-records-stop-a-restore.md)
 - [Anyone could write through a tunnel to a default gateway](bugs/writes-through-a-tunnel.md)
 - [After a recovery, the search for holders ended at 64 founders](bugs/recovery-search-radius.md)

@@ -5,6 +5,9 @@ func init() {
 		{"every prover counts towards saved", detectByTest("testing/sim", "TestUnconfirmedProverDoesNotMakeRecordSaved"), []edit{
 			{"protocol/prune/check.go", "reply.MayGiveReceipt.Get(index)", "true"},
 		}},
+		{"a part of a file matches a receipt", detectByTest("cli/archive", "TestPartOfAFileDoesNotMatchAReceipt"), []edit{
+			{"cli/archive/receiptverify.go", "if !isEntry[id] {", "if isEntry == nil {"},
+		}},
 		{"a leave needs no administration token", detectByTest("server/gateway", "TestLeaveNeedsAdminToken"), []edit{
 			{"server/gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},
 		}},

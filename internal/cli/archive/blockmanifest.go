@@ -13,6 +13,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
@@ -72,15 +73,20 @@ func isBlockManifest(content io.Reader) bool {
 	lines := bufio.NewScanner(content)
 	for lines.Scan() {
 		_, name, _ := strings.Cut(lines.Text(), "  ")
-		id, err := cid.Decode(name)
-		if err != nil {
-			return false
-		}
-		if key, err := tree.ExtractKey(id); err != nil || (manifest.Entry{Key: key, Name: name}).String() != lines.Text() {
+		if key, err := parseBlockName(name); err != nil || (manifest.Entry{Key: key, Name: name}).String() != lines.Text() {
 			return false
 		}
 	}
 	return lines.Err() == nil
+}
+
+// parseBlockName returns the key of the block that a block manifest lists under name.
+func parseBlockName(name string) (record.Key, error) {
+	id, err := cid.Decode(name)
+	if err != nil {
+		return record.Key{}, err
+	}
+	return tree.ExtractKey(id)
 }
 
 func (m *blockManifest) addEntry(entry manifest.Entry) (err error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"unicode"
@@ -17,17 +18,28 @@ import (
 // stdoutPath is the output path that selects standard output.
 const stdoutPath = "-"
 
-// trimSource removes a byte order mark and the white space around a pasted CID, and takes the CID from a link of the deposit page.
+// trimSource removes a byte order mark and the white space around a pasted CID, and takes "CID/PATH" from a link of the deposit page.
 // White space at the end of "CID/PATH" is part of a name.
 func trimSource(source string) string {
 	source = strings.TrimLeftFunc(strings.TrimPrefix(source, "\ufeff"), unicode.IsSpace)
 	if page, root, isLink := strings.Cut(source, "/deposit#"); isLink && strings.Contains(page, "://") {
-		source = root
+		return unescapeLinkPath(strings.TrimSpace(root))
 	}
 	if strings.Contains(strings.TrimPrefix(source, "/ipfs/"), "/") {
 		return source
 	}
 	return strings.TrimSpace(source)
+}
+
+// unescapeLinkPath decodes each name of path as the deposit page does, which takes an invalid escape literally.
+func unescapeLinkPath(path string) string {
+	names := strings.Split(path, "/")
+	for index, name := range names {
+		if decoded, err := url.PathUnescape(name); err == nil && !strings.Contains(decoded, "/") {
+			names[index] = decoded
+		}
+	}
+	return strings.Join(names, "/")
 }
 
 // resolveSource returns the entry at source, "CID" or "CID/PATH".

@@ -11,8 +11,10 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -137,6 +139,9 @@ func describeRecords(ctx context.Context, file *receipt.File, options VerifyRece
 		if !isCovered {
 			return fmt.Errorf("%q has the SHA-256 %s, which the receipt does not cover", path, key)
 		}
+		if blockKey, err := parseBlockName(item.Name); err == nil && blockKey == key && filepath.Base(path) != item.Name {
+			return fmt.Errorf("%q equals the block %s, but the receipt is for a list of blocks, which does not show whether that is a whole file; use a receipt for the tree's CID", path, item.Name)
+		}
 		addLine(item, path)
 		return ctx.Err()
 	}}.walkPaths(options.LocalPaths)
@@ -159,7 +164,13 @@ func hashLocalFile(path string) (record.Key, error) {
 
 // describeTrees returns a line for each tree and for each of options.LocalPaths.
 func describeTrees(ctx context.Context, file *receipt.File, options VerifyReceiptOptions) (lines []string, _ error) {
+	var roots []cid.Cid
+	getEntries := sync.OnceValues(func() (map[cid.Cid]bool, error) {
+		fetch := func(_ context.Context, key record.Key) ([]byte, error) { return file.GetBlock(key) }
+		return tree.Source{Fetch: fetch}.CollectEntryCIDs(ctx, roots...)
+	})
 	for _, covered := range file.Trees {
+		roots = append(roots, covered.Root)
 		lines = append(lines, describeVerdict(covered.Verdict, fmt.Sprintf("%s  %d bytes  all %d blocks of the tree", covered.Root, covered.ByteCount, len(covered.Blocks))))
 	}
 	for _, path := range options.LocalPaths {
@@ -170,6 +181,13 @@ func describeTrees(ctx context.Context, file *receipt.File, options VerifyReceip
 		case len(file.Trees) == 1 && id == file.Trees[0].Root:
 			lines = append(lines, quoteUnprintable(path)+" equals the tree")
 		case slices.ContainsFunc(file.Trees, func(covered receipt.Tree) bool { return covered.Blocks[id] }):
+			isEntry, err := getEntries()
+			if err != nil {
+				return nil, err
+			}
+			if !isEntry[id] {
+				return nil, fmt.Errorf("%q has the CID %s, which is only a part of an entry of %s, such as the start of a truncated file", path, id, file.Trees[0].Root)
+			}
 			lines = append(lines, fmt.Sprintf("%s equals %s, which is in the tree", quoteUnprintable(path), id))
 		default:
 			return nil, fmt.Errorf("%q has the CID %s, which the receipt for %s does not cover", path, id, file.Trees[0].Root)

@@ -114,6 +114,15 @@ func (f *File) FindRecord(key record.Key) (_ VerifiedRecord, isCovered bool) {
 	return f.Records[index], isCovered
 }
 
+// GetBlock returns the hash-verified content of the record with key, if the receipt contains it.
+func (f *File) GetBlock(key record.Key) ([]byte, error) {
+	item, isCovered := f.FindRecord(key)
+	if !isCovered || record.ComputeKey(item.block) != key {
+		return nil, fmt.Errorf("the content of block %s is missing, so its links are unknown", key)
+	}
+	return item.block, nil
+}
+
 func (f *File) verifyTree(root string) (Tree, error) {
 	id, err := cid.Decode(root)
 	if err != nil {
@@ -151,10 +160,10 @@ func (f *File) findBlock(id cid.Cid) (VerifiedRecord, error) {
 	if !isCovered {
 		return VerifiedRecord{}, fmt.Errorf("block %s has no signatures", id)
 	}
-	if id.Type() != cid.Raw && record.ComputeKey(item.block) != key {
-		return VerifiedRecord{}, fmt.Errorf("the content of block %s is missing, so its links are unknown", id)
+	if id.Type() != cid.Raw {
+		_, err = f.GetBlock(key)
 	}
-	return item, nil
+	return item, err
 }
 
 // WalkBreadthFirst passes each distinct CID of a record at and under roots to getBlocks, in batches. The content of a raw block may be nil.
