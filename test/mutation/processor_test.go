@@ -11,6 +11,12 @@ func init() {
 		{"urgent steps wait behind others", detectByTest("platform/qos", "TestUrgentStepsPrecedeOthersAndNoneExceedsItsTimeout"), []edit{
 			{"platform/qos/processor.go", "lane.waiters[index].deadline > waiter.deadline", "index < 0"},
 		}},
+		{"small proofs yield until they expire", detectByTest("protocol/prune", "TestSmallProofsYieldAScarceProcessorWithoutExpiring"), []edit{
+			{"protocol/prune/queue.go", "if q.getLane(job.readRequest) == &q.large {", "if true {"},
+		}},
+		{"a refused cell skips its surveys again", detectByTest("protocol/prune", "TestRefusedCellWaitsForShortQueues"), []edit{
+			{"protocol/prune/scheduler.go", " && !state.needsSurvey;", ";"},
+		}},
 		{"background handlers keep the processor", detectByTest("peer/rpc", "TestOnlyBackgroundMethodsYieldAScarceProcessor"), []edit{
 			{"peer/rpc/client.go", "c.yieldBeforeHandler(wire.Method(request.Kind))", ""},
 		}},

@@ -125,7 +125,7 @@ func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func())
 	if queued == nil || !queued.admitted.Wait(timeout) && g.cancel(queued) {
 		return false
 	}
-	meter := g.processor.startJob(bytes)
+	meter := g.processor.startJob(bytes, maxJobWait)
 	work()
 	meter.chargeBytes(0, 0)
 	g.releaseSlot()
@@ -135,19 +135,26 @@ func (g *Governor) Run(flow Flow, bytes int, timeout time.Duration, work func())
 // RunInTurns runs a local job of class that moves about totalBytes. work passes its progress to chargeBytes,
 // which blocks after each TurnBytes while other jobs have their share.
 func (g *Governor) RunInTurns(class Class, totalBytes int, work func(chargeBytes func(bytes int))) {
+	g.RunInTurnsWithYieldLimit(class, totalBytes, sched.Forever, work)
+}
+
+// RunInTurnsWithYieldLimit is RunInTurns for a job with a deadline. It waits for the processor's budget only within yieldLimit from now.
+func (g *Governor) RunInTurnsWithYieldLimit(class Class, totalBytes int, yieldLimit time.Duration, work func(chargeBytes func(bytes int))) {
 	if g.options.Unthrottled {
 		work(func(int) {})
 		return
 	}
+	startedAt := g.runtime.Now()
+	getMaxWait := func() time.Duration { return min(maxJobWait, yieldLimit-g.runtime.Now().Sub(startedAt)) }
 	flow, paidBytes, movedBytes := Flow{Class: class}, min(totalBytes, TurnBytes), 0
 	g.enqueue(flow, max(paidBytes, minJobBytes)).admitted.Wait(sched.Forever)
-	meter := g.processor.startJob(0)
+	meter := g.processor.startJob(0, getMaxWait())
 	work(func(bytes int) {
 		if movedBytes += bytes; movedBytes >= totalBytes {
 			meter.chargeBytes(bytes, 0)
 			return
 		}
-		if meter.chargeBytes(bytes, maxJobWait); movedBytes < paidBytes {
+		if meter.chargeBytes(bytes, getMaxWait()); movedBytes < paidBytes {
 			return
 		}
 		dueBytes := min(totalBytes, movedBytes+TurnBytes) - paidBytes
@@ -155,7 +162,7 @@ func (g *Governor) RunInTurns(class Class, totalBytes int, work func(chargeBytes
 		g.releaseSlot()
 		next.admitted.Wait(sched.Forever)
 		paidBytes += dueBytes
-		meter = g.processor.startJob(0)
+		meter = g.processor.startJob(0, getMaxWait())
 	})
 	g.releaseSlot()
 }

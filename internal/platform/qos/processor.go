@@ -141,10 +141,10 @@ type jobMeter struct {
 	paidUntil sched.Instant
 }
 
-// startJob blocks until laneService has credit, and charges it for a job that moves bytes.
-func (p *processorBudget) startJob(bytes int) jobMeter {
+// startJob blocks until laneService has credit, or for timeout, and charges it for a job that moves bytes.
+func (p *processorBudget) startJob(bytes int, timeout time.Duration) jobMeter {
 	stepCount := 1 + float64(bytes)/stepBytes
-	p.admitSteps(laneService, stepCount, maxJobWait)
+	p.admitSteps(laneService, stepCount, timeout)
 	return jobMeter{budget: p, paidUntil: p.runtime.Now().Add(time.Duration(stepCount * float64(stepDuration)))}
 }
 

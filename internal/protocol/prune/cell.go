@@ -33,6 +33,8 @@ type cellState struct {
 	halvingCount int
 	// needsInventory is set from a failed audit until a pass without one.
 	needsInventory bool
+	// needsSurvey is set from an audit that the members refused until one that deletes a record. Only a survey keeps a batch out of long queues.
+	needsSurvey bool
 	// isSmall reports that the latest batch needed no survey.
 	isSmall bool
 	// foundAt is when the scheduler found the cell with its present group.
@@ -122,7 +124,7 @@ func (c *cellState) waitForQuorum(now sched.Instant) {
 // the cell waits for the members, and then needs neither a backoff nor an inventory.
 func (c *cellState) applyRefusals(now sched.Instant, keys record.Range, result auditResult) {
 	c.reason, c.blockers, c.unavailableSince = result.reason, result.blockers, cmp.Or(c.unavailableSince, now)
-	c.remainder = c.remainder.Add(keys).Intersect(record.RangeSet{c.cell.Range})
+	c.remainder, c.needsSurvey = c.remainder.Add(keys).Intersect(record.RangeSet{c.cell.Range}), true
 	c.waitForQuorum(now)
 }
 
@@ -130,6 +132,7 @@ func (c *cellState) applyResult(runtime sched.Runtime, result auditResult) {
 	c.surveyAt = 0
 	if result.deletedCount > 0 {
 		c.failureCount, c.pass.hasProgressed, c.halvingCount = 0, true, max(c.halvingCount-1, 0)
+		c.needsSurvey = false
 		c.backoff.Reset()
 	}
 	if result.reason == "" {

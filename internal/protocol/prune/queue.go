@@ -64,7 +64,7 @@ type readRequest struct {
 // readJob is a request in the queue. The queue's mutex protects the fields after signal.
 type readJob struct {
 	readRequest
-	deadline sched.Instant
+	queuedAt, deadline sched.Instant
 	// signal is notified when the job starts or is canceled.
 	signal sched.Signal
 
@@ -146,7 +146,7 @@ func (q *readQueue) enqueue(request readRequest, maxDelay time.Duration) *readJo
 	if q.estimateAdmissionDelay(request) > maxDelay || request.isProof && len(lane.listJobsOf(request.peer)) >= maxJobsPerPeer {
 		return nil
 	}
-	job := &readJob{readRequest: request, deadline: q.runtime.Now().Add(q.timeout), signal: q.runtime.NewSignal(), remainingBytes: request.byteCount}
+	job := &readJob{readRequest: request, queuedAt: q.runtime.Now(), deadline: q.runtime.Now().Add(q.timeout), signal: q.runtime.NewSignal(), remainingBytes: request.byteCount}
 	lane.jobs = append(lane.jobs, job)
 	q.notifyHeldQueries()
 	q.startJobs(lane)
@@ -189,7 +189,7 @@ func (q *readQueue) cancel(request readRequest) {
 func (q *readQueue) run(job *readJob, read func(addProgress func(byteCount int) bool)) (isFinished bool) {
 	hasRead := false
 	if job.signal.Wait(job.deadline.Sub(q.runtime.Now())) && q.addProgress(job, 0) {
-		q.governor.RunInTurns(qos.ClassAudit, job.byteCount, func(chargeBytes func(int)) {
+		q.governor.RunInTurnsWithYieldLimit(qos.ClassAudit, job.byteCount, q.computeYieldLimit(job), func(chargeBytes func(int)) {
 			hasRead, isFinished = true, true
 			read(func(byteCount int) bool {
 				if isFinished = q.addProgress(job, byteCount); isFinished {
@@ -209,6 +209,16 @@ func (q *readQueue) run(job *readJob, read func(addProgress func(byteCount int) 
 	lane.jobs = slices.DeleteFunc(lane.jobs, func(other *readJob) bool { return other == job })
 	q.startJobs(lane)
 	return isFinished
+}
+
+// computeYieldLimit returns for how long job may still wait for a scarce processor. Large batches shrink with the members' speed.
+// Small ones keep arriving at the pruners' least window, so lasting waits would let all of them expire. They yield only up to the age
+// at which a pruner stops widening that window.
+func (q *readQueue) computeYieldLimit(job *readJob) time.Duration {
+	if q.getLane(job.readRequest) == &q.large {
+		return sched.Forever
+	}
+	return job.queuedAt.Add(q.timeout / 8).Sub(q.runtime.Now())
 }
 
 // addProgress reports whether job should go on.

@@ -62,6 +62,30 @@ func TestQueueLimitsEachPeerAndLetsSmallJobsPass(t *testing.T) {
 	}
 }
 
+// starvedRuntime is a simulated runtime whose tasks always seem to wait for a processor.
+type starvedRuntime struct{ sched.Runtime }
+
+func (r starvedRuntime) MeasureDelay(interval time.Duration) time.Duration {
+	const delay = 200 * time.Millisecond
+	sched.Sleep(r, interval+delay)
+	return delay
+}
+
+func TestSmallProofsYieldAScarceProcessorWithoutExpiring(t *testing.T) {
+	const jobCount, jobInterval = 200, 40 * time.Millisecond
+	q := newTestQueue(t)
+	q.timeout, q.governor = 2*time.Second, qos.NewGovernor(starvedRuntime{q.runtime}, qos.Options{}, func() float64 { return 0 })
+	maxPendingCount := 0
+	for index := range jobCount {
+		q.submitJob(newRequest(byte(index), byte(index), 1), q.timeout)
+		q.scheduler.RunFor(jobInterval)
+		maxPendingCount = max(maxPendingCount, index+1-len(q.finishedIDs))
+	}
+	if q.scheduler.RunFor(q.timeout); len(q.finishedIDs) != jobCount || maxPendingCount < 2 {
+		t.Errorf("%d jobs finished and up to %d were pending, expected %d and at least 2", len(q.finishedIDs), maxPendingCount, jobCount)
+	}
+}
+
 func TestQueueEstimatesRefusesAndCancels(t *testing.T) {
 	q, running, waiting, next := newTestQueue(t), newRequest(1, 1, 200), newRequest(2, 2, 200), newRequest(3, 3, 100)
 	q.submitJob(running, time.Minute)

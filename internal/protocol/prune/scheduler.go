@@ -264,7 +264,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	}
 	surveyed := newSurvey(view, state.cell.Group)
 	surveyed.isUnsteered = byteCount <= maxUnsteeredBytes && !state.needsInventory
-	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked(); {
+	switch state.isSmall = byteCount <= maxSmallAuditBytes && !state.isBlocked() && !state.needsSurvey; {
 	case !state.isSmall:
 		s.startSurvey(state, surveyed, keys, byteCount)
 		if state.isFailing() {

@@ -74,6 +74,23 @@ func TestBusyProverIsChallengedAgain(t *testing.T) {
 	}
 }
 
+func TestRefusedCellWaitsForShortQueues(t *testing.T) {
+	n, pruner := startTinyNetwork(t, 1, 4)
+	blockingJobs := map[*testNode]*readJob{}
+	for _, node := range n.nodes[:quorum.GroupSize] { // A queue's estimate grows while its first job makes no progress.
+		blockingJobs[node] = node.queue.enqueueLocal(readRequest{})
+	}
+	n.scheduler.RunFor(pruner.Network.ProofLifetime())
+	pruner.Start()
+	if n.scheduler.RunFor(5 * pruner.Network.ProofLifetime()); pruner.auditCount.Load() != 1 {
+		t.Errorf("%d audits ran while every queue was too long, expected 1", pruner.auditCount.Load())
+	}
+	for node, job := range blockingJobs {
+		node.process.Go(func() { node.queue.run(job, nil) })
+	}
+	n.waitForSurplus(0, pruner.Network.ProofLifetime())
+}
+
 func TestBlockedCellNamesOnlyItsPresentBlockers(t *testing.T) {
 	n, pruner := startTinyNetwork(t, 1, 4)
 	recovered, catchingUp, paused := n.nodes[0], n.nodes[1], n.nodes[2]
