@@ -1,23 +1,27 @@
-# Pruning beside busy loops is slower than at 91e15c3b (open)
+# Pruning collapsed beside busy loops
 
-- **Found by** a model that did not write the code, with `pruning_beside_busy_loops.py`: 4 nodes join 12 with 30,000 records and `hour` = 2m, all on one core with 3 busy loops.
-- **How it shows.** Both builds miss the 60 s of P6, but the newer one by more, and more of its leases lapse. It takes 36 s without the busy loops, and 85 s with `hour` = 1h, far within that deadline.
+- **Found by** a model that did not write the code, before the release of the changes that caused it: 4 nodes join 12 with 30,000 records of 2 KiB and `hour` = 2m, all on one core with busy loops.
+- **How it showed.** With 8 loops, 3,128 of 3,133 audits failed and nothing was freed, where 91e15c3b finished in 69 s. A first search on a loaded machine could not rank the builds, because hardly any audit succeeded in any of them.
+- **Causes.** Three, which fed each other:
+  1. The [wait for the processor](k131-background-work-keeps-the-processor.md) held a prover to about 6 small proofs a second. Pruners at their least window still sent it about 30, and an audit needs 6 provers at once.
+  2. That least window did not bound the running audits: an audit stopped counting after a quarter of the proof lifetime, so 2 late audits became 7.
+  3. A survey that showed long queues postponed its audit, but also ended the cell's blocked state. The next audit then started without a survey.
+- **Fix.** A small proof yields only in the first eighth of its lifetime. During an overload, 2 small audits run at a time however late they are. A refused cell needs surveys until it has deleted a record.
+- **Cost.** Under a lasting shortage, small proofs take the processor that they need to stay 7.5 s behind. During an overload, 2 audits whose members answer pings and never finish hold up the other small cells for 52 s instead of 15.
+- **Tests.** `TestSmallProofsYieldAScarceProcessorWithoutExpiring`, `TestOverloadedPrunerDoesNotReplaceLateAudits`, `TestRefusedCellWaitsForShortQueues`.
 
-| Build | Surplus after 100 s | Lapsed leases |
-| --- | --- | --- |
-| 91e15c3b | 0; 0; 12,390; 11,644 | 0; 0; 3; 1 |
-| ea615169 | 25,019; 14,955; 45,930; 44,866 | 3; 4; 9; 10 |
+Seconds until no surplus is left, or in brackets the thousands of 54,000 copies that were left after 100 to 118 s. Each figure is one run, sampled about every 10 s, beside other work on the machine's other cores.
 
-**The cause is unknown.** The suspect was the [wait for the processor](k131-background-work-keeps-the-processor.md) of up to 1 s, against a proof lifetime of 2 s. Single runs on a heavily loaded machine do not confirm that:
+| Build | 3 loops | 8 loops | 12 loops | 16 loops |
+| --- | --- | --- | --- | --- |
+| 91e15c3b | 37, 37 | 69 | 101 | (16) |
+| c80ea2a7 | 33, 44 | (54), (54) | | (54) |
+| Without the governor's meter | | 82 | | |
+| Waits of at most 31 ms; 16 ms | | (51); (34) | | (54); (54) |
+| Surveys after a refusal; with waits of at most 16 ms | | (53); (34) | | (54); (54) |
+| Proofs never wait; with those surveys | | 47; 50 | | (49); (45) |
+| Those surveys, and waits in the first quarter | | 59 | (40) | |
+| Those surveys, and waits in the first eighth | 34 | 61 | 91, (39) | (51) |
+| **The same with 2 audits at a time** | | | **75, 86** | **101, (5)** |
 
-| Build | Surplus after 100 s | Lapsed leases |
-| --- | --- | --- |
-| 0777f5fc | 54,118 | 2 |
-| The same without the governor's meter, so without those waits | 52,760 | 2 |
-| The same with waits of at most 200 ms for jobs and 50 ms for handlers | 56,592 | 2 |
-| 675e8f9a | 54,140 | 1 |
-| 15b0b14a, before the changes to small audits | 56,392 | 7 |
-| 91e15c3b | 41,377 | 0 |
-
-Hardly any audit succeeded in these runs, so they cannot rank the builds. Nothing was undone: no removal showed a gain, and the waits protect reads at any `hour`. The next step is to repeat them on an idle machine.
-No test shows it, because it needs the kernel's scheduler, and the simulator's runtime has no meter.
+Short waits gain little, because each one ends with a scheduling delay that is longer than itself. The last change cut the failed audits at 12 loops from 645 and 1,411 to 47 and 90.

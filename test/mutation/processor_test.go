@@ -17,6 +17,9 @@ func init() {
 		{"a refused cell skips its surveys again", detectByTest("protocol/prune", "TestRefusedCellWaitsForShortQueues"), []edit{
 			{"protocol/prune/scheduler.go", " && !state.needsSurvey;", ";"},
 		}},
+		{"an overloaded pruner replaces late audits", detectByTest("protocol/prune", "TestOverloadedPrunerDoesNotReplaceLateAudits"), []edit{
+			{"protocol/prune/scheduler.go", " && s.unsteeredCount < minWindowCount", ""},
+		}},
 		{"background handlers keep the processor", detectByTest("peer/rpc", "TestOnlyBackgroundMethodsYieldAScarceProcessor"), []edit{
 			{"peer/rpc/client.go", "c.yieldBeforeHandler(wire.Method(request.Kind))", ""},
 		}},

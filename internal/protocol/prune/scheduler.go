@@ -202,8 +202,12 @@ func (s *scheduler) startAudits(view *membership.View) time.Duration {
 
 func (s *scheduler) countSurveyed() int { return s.runningCount - s.unsteeredCount }
 
+// hasWindowRoom also counts the audits beyond the window's lifetime during an overload, because replacing them would make all audits later.
 func (s *scheduler) hasWindowRoom(now sched.Instant) bool {
-	return s.window.hasRoom(now, 0) || !s.service.Client.IsOverloaded() && s.window.hasRoom(now, s.service.computeWindowBytes())
+	if s.service.Client.IsOverloaded() {
+		return s.window.hasRoom(now, 0) && s.unsteeredCount < minWindowCount
+	}
+	return s.window.hasRoom(now, s.service.computeWindowBytes())
 }
 
 // startTask runs task concurrently, and then the function that it returns in the scheduler's task.

@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
@@ -213,6 +214,28 @@ func TestAuditsOfStarvedMembersDoNotExpire(t *testing.T) {
 	}
 	if failedCount := pruner.failedAuditCount.Load(); failedCount > 0 {
 		t.Errorf("%d of %d audits failed in %v, expected 0", failedCount, pruner.auditCount.Load(), elapsed)
+	}
+}
+
+func TestOverloadedPrunerDoesNotReplaceLateAudits(t *testing.T) {
+	n, pruner := startTinyNetwork(t, 64, 300)
+	governor := qos.NewGovernor(starvedRuntime{pruner.Runtime}, qos.Options{}, func() float64 { return 0 })
+	pruner.Client.SetGovernor(governor)
+	pruner.process.Go(func() {
+		for {
+			governor.YieldBeforeStart(1, qos.MaxStartWait)
+			sched.Sleep(pruner.Runtime, 10*time.Millisecond)
+		}
+	})
+	if n.scheduler.RunFor(time.Second); !pruner.Client.IsOverloaded() {
+		t.Fatal("the pruner is not overloaded, expected scarce processors")
+	}
+	auditDuration := pruner.Network.ProofLifetime() * 3 / 4
+	n.delayChallenges(auditDuration)
+	pruner.Start()
+	const roundCount = 4
+	if n.scheduler.RunFor(roundCount*auditDuration + auditDuration/2); pruner.auditCount.Load() != roundCount*minWindowCount {
+		t.Errorf("%d audits ended in %d times their duration, expected %d", pruner.auditCount.Load(), roundCount, roundCount*minWindowCount)
 	}
 }
 
