@@ -22,6 +22,19 @@ func TestNodeIgnoresHangup(t *testing.T) {
 	readRecords(t, nodes[0], records)
 }
 
+func TestNodeRefusesALowDescriptorLimit(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runCommand(t, "init", "--data-dir", directory, "--capacity", "1 GiB")
+	// A node that passes the check stops later, because it has no network file.
+	for limit, expectedMessage := range map[string]string{"4095": "limit of open files is 4095", "4096": "--network"} {
+		output, err := exec.Command("sh", "-c", `ulimit -n `+limit+` && exec "$@"`, "sh", binaryPath, "node", "--data-dir", directory).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), expectedMessage) {
+			t.Errorf("with a limit of %s the node returned %v and %q, expected a failure with %q", limit, err, output, expectedMessage)
+		}
+	}
+}
+
 func TestArchiveCommandsFitTheDescriptorLimit(t *testing.T) {
 	const fileCount = 1200
 	node, directory := fakenode.New(), t.TempDir()

@@ -53,6 +53,9 @@ func Run(ctx context.Context, options Options) error {
 		_, err := fmt.Fprintln(options.LogOutput, datadir.LeftNotice)
 		return err
 	}
+	if err := checkDescriptorLimit(); err != nil {
+		return err
+	}
 	config, tuning, err := datadir.ReadConfig[node.Tuning](directory.GetPath(datadir.ConfigFile))
 	if err != nil {
 		return err
