@@ -43,6 +43,9 @@ type ByteRange struct{ First, Last int64 }
 // WholeFile is the range of every byte.
 var WholeFile = ByteRange{0, -1}
 
+// unboundedRange is WholeFile without an offset that depends on the file's size.
+var unboundedRange = ByteRange{0, math.MaxInt64}
+
 // CAROptions selects the blocks of a CAR file.
 type CAROptions struct {
 	Scope Scope
@@ -240,11 +243,17 @@ func (c *CAR) writeAll(ctx context.Context, block carBlock) error {
 
 func (c *CAR) writeEntity(ctx context.Context, block carBlock) error {
 	switch metadata, err := decodeUnixFS(block.id, block.data); {
-	case err != nil:
+	case errors.Is(err, errSurplusBlockSizes): // It may be a file.
+		return c.writeAll(ctx, block)
+	case err != nil: // A block of another format is an entity by itself.
 	case metadata.GetType() == unixfs.THAMTShard:
 		return c.writeShard(ctx, block, getShardIndexLength(metadata.GetFanout()))
 	case isFileType(metadata):
-		first, last, size := c.options.Range.First, c.options.Range.Last, int64(min(sumFileParts(metadata), math.MaxInt64))
+		size, err := getFileSize(block.id, metadata)
+		if err != nil {
+			return err
+		}
+		first, last := c.options.Range.First, c.options.Range.Last
 		if first < 0 {
 			first = max(size+first, 0)
 		}
@@ -266,20 +275,28 @@ func (c *CAR) writeShard(ctx context.Context, block carBlock, indexLength int) e
 }
 
 // writeFileRange writes block, and the blocks below it that have bytes of the range selected, whose offsets are relative to block.
+// A child within selected, or at an unknown offset, is written whole, whatever sizes are declared.
 func (c *CAR) writeFileRange(ctx context.Context, block carBlock, selected ByteRange) error {
-	var offsets []int64
+	metadata, err := decodeFileMetadata(block.id, block.data)
+	if err != nil {
+		return err
+	}
+	var childRanges []ByteRange
 	return c.writeBlockAndLinks(ctx, block, func(links []Link) (overlapping []Link) {
-		metadata, _ := decodeUnixFS(block.id, block.data) // Any other block has no children in the file.
+		if selected == unboundedRange || checkBlockSizes(block.id, metadata, len(links)) != nil {
+			childRanges = slices.Repeat([]ByteRange{unboundedRange}, len(links))
+			return links
+		}
 		offset := int64(len(metadata.GetData()))
 		for index, size := range metadata.GetBlocksizes() {
-			link, end := links[index], offset+int64(min(size, uint64(math.MaxInt64-offset)))
-			if offset <= selected.Last && end > selected.First && selected.First <= selected.Last {
-				overlapping, offsets = append(overlapping, link), append(offsets, offset)
+			end := offset + int64(min(size, uint64(math.MaxInt64-offset)))
+			if selected.First <= offset && end-1 <= selected.Last {
+				overlapping, childRanges = append(overlapping, links[index]), append(childRanges, unboundedRange)
+			} else if offset <= selected.Last && end > selected.First && selected.First <= selected.Last {
+				overlapping, childRanges = append(overlapping, links[index]), append(childRanges, ByteRange{selected.First - offset, selected.Last - offset})
 			}
 			offset = end
 		}
 		return overlapping
-	}, func(index int, child carBlock) error {
-		return c.writeFileRange(ctx, child, ByteRange{selected.First - offsets[index], selected.Last - offsets[index]})
-	})
+	}, func(index int, child carBlock) error { return c.writeFileRange(ctx, child, childRanges[index]) })
 }

@@ -99,6 +99,26 @@ func getFileSize(id cid.Cid, metadata *unixfspb.Data) (int64, error) {
 	return int64(size), nil
 }
 
+// decodeFileMetadata is decodeUnixFS for a block that must be part of a file.
+func decodeFileMetadata(id cid.Cid, data []byte) (*unixfspb.Data, error) {
+	metadata, err := decodeUnixFS(id, data)
+	if err == nil && !isFileType(metadata) {
+		return nil, fmt.Errorf("%w: block %s has the UnixFS type %v, expected a file", ErrInvalid, id, metadata.GetType())
+	}
+	return metadata, err
+}
+
+// checkBlockSizes fails unless the blocksizes of the file id give the offset of each of its linkCount children.
+func checkBlockSizes(id cid.Cid, metadata *unixfspb.Data, linkCount int) error {
+	switch partBytes := sumFileParts(metadata); {
+	case linkCount != len(metadata.Blocksizes):
+		return fmt.Errorf("%w: file %s has %d links, but %d blocksizes", ErrInvalid, id, linkCount, len(metadata.Blocksizes))
+	case metadata.Filesize != nil && metadata.GetFilesize() != partBytes:
+		return fmt.Errorf("%w: file %s declares %d bytes, but its data and blocksizes have %d", ErrInvalid, id, metadata.GetFilesize(), partBytes)
+	}
+	return nil
+}
+
 // fileNode is one block of a file. Its content is data, followed by that of children.
 type fileNode struct {
 	// size is the sum of len(data) and the sizes of children.
@@ -129,27 +149,19 @@ func decodeSequentialFileNode(id cid.Cid, data []byte) (fileNode, error) {
 	if id.Type() == cid.Raw {
 		return fileNode{size: int64(len(data)), data: data}, nil
 	}
-	metadata, err := decodeUnixFS(id, data)
+	metadata, err := decodeFileMetadata(id, data)
 	if err != nil {
 		return fileNode{}, err
-	}
-	if !isFileType(metadata) {
-		return fileNode{}, fmt.Errorf("%w: block %s has the UnixFS type %v, expected a file", ErrInvalid, id, metadata.GetType())
 	}
 	links, err := decodeLinks(id, data)
 	if err != nil {
 		return fileNode{}, err
 	}
 	size, err := getFileSize(id, metadata)
-	node := fileNode{size: size, data: metadata.Data, children: make([]fileChild, len(links))}
-	switch {
-	case err != nil:
+	if err != nil {
 		return fileNode{}, err
-	case len(links) != len(metadata.Blocksizes):
-		node.sizeErr = fmt.Errorf("%w: file %s has %d links, but %d blocksizes", ErrInvalid, id, len(links), len(metadata.Blocksizes))
-	case uint64(size) != sumFileParts(metadata):
-		node.sizeErr = fmt.Errorf("%w: file %s declares %d bytes, but its data and blocksizes have %d", ErrInvalid, id, size, sumFileParts(metadata))
 	}
+	node := fileNode{size: size, data: metadata.Data, children: make([]fileChild, len(links)), sizeErr: checkBlockSizes(id, metadata, len(links))}
 	if node.sizeErr != nil && (len(links) == 0 || metadata.Filesize == nil || int64(len(node.data)) > size) {
 		return fileNode{}, node.sizeErr
 	}
