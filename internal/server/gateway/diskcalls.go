@@ -26,7 +26,7 @@ func newDiskCalls() *diskCalls {
 	return &diskCalls{timeout: defaultDiskCallTimeout, running: make(chan struct{}, maxConcurrentDiskCalls)}
 }
 
-var errDiskOverdue = newError(schema.CodeUnavailable, "the disk with this gateway's tokens and access log does not respond")
+var errDiskOverdue = newError(schema.CodeUnavailable, "the disk with this gateway's tokens, access log and invitations does not respond")
 
 // runCall returns the error of call, or errDiskOverdue: at once and without calling it while an earlier call is overdue.
 // undo, unless nil, follows a call that succeeds after runCall has returned.

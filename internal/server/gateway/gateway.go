@@ -85,6 +85,7 @@ type Gateway struct {
 	receiptBudget        *semaphore.Weighted
 	accessLog            accessLog
 	uploadCalls          *diskCalls
+	invitationCalls      *diskCalls
 	uploadFiles          *fileHealth
 	connections          *connectionLimiter
 	work                 *workLimiter
@@ -117,6 +118,7 @@ func New(config Config) *Gateway {
 		logger:               config.Logger,
 		access:               newAccessPolicy(config, &healthNode.tokenList),
 		uploadCalls:          newDiskCalls(),
+		invitationCalls:      newDiskCalls(),
 		uploadFiles:          &healthNode.uploadFiles,
 		connections:          newConnectionLimiter(),
 		work:                 newWorkLimiter(),

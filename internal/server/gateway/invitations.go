@@ -26,8 +26,12 @@ func (g *Gateway) createInvitation(w http.ResponseWriter, r *http.Request) error
 	if err := grant.Validate(); err != nil {
 		return newError(schema.CodeBadRequest, "%v", err)
 	}
-	invitation, err := g.network.CreateInvitation(lifetime, grant)
-	if err != nil {
+	// An invitation that is created after the timeout needs no undo, because nobody learns its secret.
+	var invitation api.Invitation
+	if err := g.invitationCalls.runCall(func() (err error) {
+		invitation, err = g.network.CreateInvitation(lifetime, grant)
+		return err
+	}, nil); err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusCreated, invitation)
