@@ -85,7 +85,7 @@ func findBlockKey(id cid.Cid) (record.Key, bool) {
 	return record.ComputeKey(hash.Digest), true
 }
 
-// IsDenied reports whether the last rule that matches path under the block key denies it.
+// IsDenied reports whether the last rule that matches path under the block key denies it. A rule that denies a path in clear text also matches those below.
 // path has no leading or trailing slash, and is empty for the record itself.
 func (l *List) IsDenied(key record.Key, path string) bool {
 	return l.findDecision(key, cid.Undef, path).isDenied
@@ -98,7 +98,21 @@ func (l *List) IsCIDDenied(id cid.Cid, path string) bool {
 }
 
 // findDecision takes cid.Undef for id if only key is known.
-func (l *List) findDecision(key record.Key, id cid.Cid, path string) (result decision) {
+func (l *List) findDecision(key record.Key, id cid.Cid, path string) decision {
+	result := l.findDirectDecision(key, id, path)
+	for _, rule := range l.pathRules[key] {
+		below, hasPrefix := strings.CutPrefix(path, rule.path)
+		isAncestor := hasPrefix && !rule.isPrefix && strings.HasPrefix(below, "/")
+		// An exception for the ancestor lifts its rule, but opens nothing that another rule denies.
+		if isAncestor && rule.isDenied && l.findDirectDecision(key, id, rule.path).isDenied {
+			result.merge(rule.decision)
+		}
+	}
+	return result
+}
+
+// findDirectDecision is findDecision without the rules for the ancestors of path.
+func (l *List) findDirectDecision(key record.Key, id cid.Cid, path string) (result decision) {
 	if slices.Contains(emptyKeys, key) {
 		return result
 	}

@@ -43,7 +43,11 @@ func TestRules(t *testing.T) {
 		{"# comment\r" + hexKey + "\r", cidV1, []string{""}, nil},
 		{`\` + hexKey + `  a\nb`, cidV1, []string{""}, nil},
 		{"version: 1\nname: list\nhints:\n  a: b\n---\n/ipns/example.org\n" + root, cidV1, []string{""}, nil},
-		{"---\r\n" + root + "/a%20b/c/", cidV1, []string{"a b/c"}, []string{"", "a b", "a b/c/d"}},
+		{"---\r\n" + root + "/a%20b/c/", cidV1, []string{"a b/c", "a b/c/d"}, []string{"", "a b", "a b/cd"}},
+		{root + "/a\n!" + root + "/a/b\n!" + root + "/a/c*", cidV1, []string{"a", "a/d/e", "a/b/e"}, []string{"ab", "a/b", "a/c/e"}},
+		{root + "/a/b\n" + root + "/a\n!" + root + "/a", cidV1, []string{"a/b", "a/b/c"}, []string{"a", "a/c"}},
+		{root + "/a*\n!" + root + "/a", cidV1, []string{"a/b"}, []string{"a"}},
+		{root + "/a%3Fb%23c # order 7", cidV1, []string{"a?b#c"}, []string{"", "a"}},
 		{root + "/a reason:court # order 7", cidV1, []string{"a"}, []string{""}},
 		{root + "/*", cidV1, []string{"", "a"}, nil},
 		{root + "/ab/*", cidV1, []string{"ab", "abc", "ab/c"}, []string{"", "a"}},
@@ -78,6 +82,21 @@ func TestInvalidLineIsNamed(t *testing.T) {
 		list, err := Parse(content + "\n" + legacyCID)
 		if err == nil || !strings.Contains(err.Error(), expected) || !list.IsDenied(getKey(legacyCID), "") {
 			t.Errorf("Parse(%q) = %v, expected an error with %q, and the valid rule", content, err, expected)
+		}
+	}
+}
+
+func TestRuleWithAQueryIsReportedAndApplied(t *testing.T) {
+	const root = "/ipfs/" + cidV0
+	for content, deniedPaths := range map[string][]string{
+		root + "/g?download=1": {"g", "g?download=1"}, root + "/g#page=2": {"g", "g#page=2"}, root + "?format=car": {""},
+		root + "/a b?download=1": {"a b"}, legacyCID + " " + root + "/g?x": {"g"}, root + "/g?x\n---": {"g"}, root + "/*\n!" + root + "/g?x": {"g", "g?x"},
+	} {
+		list, err := Parse(content)
+		for _, path := range deniedPaths {
+			if isDenied := list.IsDenied(getKey(cidV0), path); err == nil || !isDenied {
+				t.Errorf("Parse(%q) = %v, and IsDenied(%q) = %t, expected an error and true", content, err, path, isDenied)
+			}
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (l *List) addMisplacedRules(header string) (firstErr error) {
 	var lineNumber int32
 	for line := range strings.Lines(header) {
 		lineNumber++
-		if words := strings.Fields(line); len(words) > 0 && strings.HasPrefix(line, words[0]) && l.addRule(words[0], decision{lineNumber, true}) == nil {
+		if words := strings.Fields(line); len(words) > 0 && strings.HasPrefix(line, words[0]) && isRuleRecognized(l.addRule(words[0], decision{lineNumber, true})) {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("line %d: rule %.200q is in the header; move it below \"---\"", lineNumber, words[0]))
 		}
 	}
@@ -126,7 +126,7 @@ var errUnescapedSpace = errors.New("expected a hint NAME:VALUE; write a space in
 // checkHints rejects the words that are rules, which it returns, and the remainder of a path. The format defines no hint, so their values are ignored.
 func checkHints(hints []string, followsPath bool) (rules []string, err error) {
 	for _, hint := range hints {
-		if newList().addRule(hint, decision{}) == nil {
+		if isRuleRecognized(newList().addRule(hint, decision{})) {
 			rules, err = append(rules, hint), cmp.Or(err, fmt.Errorf("it is followed by the rule %.200q, expected one rule on each line", hint))
 		} else if followsPath && !strings.Contains(hint, ":") {
 			err = cmp.Or(err, fmt.Errorf("the path is followed by %.200q, %w", hint, errUnescapedSpace))
@@ -144,7 +144,26 @@ func splitRule(rule string) (subject, escapedPath string) {
 	return subject, escapedPath
 }
 
+var errURLSuffix = errors.New(`expected no query or fragment; write "?" in a name as %3F, and "#" as %23`)
+
+// isRuleRecognized reports whether addRule, which returned err, was given a rule and not other text.
+func isRuleRecognized(err error) bool { return err == nil || errors.Is(err, errURLSuffix) }
+
+// addRule adds both meanings of a denying rule with "?" or "#", which may start the query or fragment of a copied URL, or be part of a name.
 func (l *List) addRule(rule string, effect decision) error {
+	suffixIndex := strings.IndexAny(rule, "?#")
+	if suffixIndex < 0 || strings.HasPrefix(rule, "/ipns/") {
+		return l.addLiteralRule(rule, effect)
+	}
+	target := l
+	if !effect.isDenied {
+		target = newList() // An ambiguous exception opens nothing.
+	}
+	_ = target.addLiteralRule(rule, effect) // It is invalid if the suffix follows the CID.
+	return cmp.Or(target.addLiteralRule(rule[:suffixIndex], effect), errURLSuffix)
+}
+
+func (l *List) addLiteralRule(rule string, effect decision) error {
 	if doubleHash, isHashed := strings.CutPrefix(rule, "//"); isHashed {
 		return l.addDoubleHash(doubleHash, effect)
 	}
