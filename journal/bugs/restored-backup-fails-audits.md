@@ -24,6 +24,7 @@
 - **No verifier can pass it unaided.** A dishonest member can copy its directory, delete records, and return to the copy's `prune-log/`. It then sends the same bytes as an honest one after a restore. Any statement of the member, and any state that a notary can observe, is available to both.
 - **Fix.** The problem proposes a line with the node and the date of its last missing head or witnessed checkpoint. With that line in `--accept-losses`, both verifiers count the loss and pass. A later missing head fails again, and `--strict` always does. So every loss fails at least one audit of each auditor.
 - **Rejected, by reasoning.** A loss that the member declares, or that a rejoin excuses: a dishonest member would pass without anyone's decision, against A6. A statement of the authority: it may be offline, and knows no more than the auditor.
+- **On processes.** A member and a notary got empty disks, and another member a backup. The audit named exactly those, and both verifiers then passed with 199 lost deletions. 58 of the backup stayed unverified, probably because only lost heads covered them.
 - **Not tried.** Continuous copies of each log on 2 keepers, which alone would prevent the loss. They triple the logs' space, and a restored member needs a new chain that names the end of the old one.
 - **Cost.** An accepted line also covers heads up to its date that the node removes later. `fetch --all` reports that to an auditor who has those entries.
 - **Tests.** `TestAcceptedLossExcusesOnlyEarlierHeadsOfItsNode`, `TestAcceptedLossExcusesOnlyEarlierNetworkLogs`, and the end of `TestRepeatedAuditsWhileMembersAndNotariesChange`.
