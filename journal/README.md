@@ -552,7 +552,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K157: a retired eviction failed every later `fetch --all`](bugs/k157-retired-eviction.md)
 - [K158: audits accused members that changed during them](bugs/k158-honest-members-accused.md)
 - [An accepted loss waived later evictions](bugs/accepted-loss-waives-later-evictions.md)
-- [Late founders revived an old eviction (partly open)](bugs/late-members-widen-the-search.md)
+- [Late founders revived an old eviction](bugs/late-members-widen-the-search.md)
 - [A crash at the upgrade revives distant evictions (open)](bugs/upgrade-revives-distant-evictions.md)
 - [Refused checks without a token used up the rate limit](bugs/anonymous-checks-livelock.md)
 - [A batch, or an upload with a receipt, exceeded the request timeout](bugs/batches-exceed-the-request-timeout.md)

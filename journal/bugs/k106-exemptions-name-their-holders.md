@@ -17,11 +17,20 @@ Neither failed seed had an alarm. In one, a lost member was never evicted after 
 
 The checker passed the scenarios `short`, `two-down`, `partitions`, `lose-founders` and `full-quota`. It judged 612 of their 1,754 reads of unwritten keys, and none in the last two, whose faults follow each other within 30 scaled minutes.
 
-## The bug that this showed (open)
+## The bug that this showed
 
 One of 1,500 seeds had a lasting alarm with only 2 faulty holders. A displaced member still named 7 leavers of the previous round as former holders, although the group had resolved them. The possible holders are the union of all sources' lists, so one more loss made a faulty quorum, once lapsed leases and joins had left fewer than 3 complete members. No record is lost.
 
-`TestKnownBugOneOutdatedListRevivesResolvedLeavers` shows it, and `TestResolvedLeaversAreNoFaultyHolders` is its control. No fix was tried: one must let a source's completed comparison overrule another's list, which changes the proof of a 404. Such seeds count towards an exemption of their own, within the former one, with a ceiling of 0.2%.
+**Fix.** A checkpoint covers finished leaves as it covers evictions, and rule 2 does not count a covered leaver. Such seeds still count towards an exemption of their own, with a ceiling of 0.2%.
+
+**Safety.** A checkpoint covers a leaver only if a complete comparison began after its exit. Either the node named it as a former holder, which only such a comparison ends, or it never saw that tenure active or leaving, and the tombstone makes every cell unresolved.
+The asker stores the listed keys, so it has the leaver's records, and those of any predecessor for which the leaver stood.
+
+**Rejected.** Covering accepted losses too: revocations are never retired, so a recovered network would list tens of thousands in each checkpoint.
+
+**Cost.** A finished leave rewrites the checkpoints of the nearby cells, as an eviction does. No format changes: an earlier release ignores the further tenures.
+
+**Tests.** `TestOneOutdatedListRevivesNoResolvedLeavers`, `TestUnseenLeaveIsCoveredOnlyAfterAComparison`, and two mutations.
 
 ## Not changed
 

@@ -17,7 +17,7 @@ func init() {
 			{"rules/voting/saved.go", "l.DistrustDisk(record.RangeSet{record.FullRange})", ""},
 		}},
 		{"leaver counts as having handed everything over", detectByTest("testing/sim", "TestLeaveAfterALossDoesNotHideStoppedHolders"), []edit{
-			{"rules/voting/verdict.go", "case presence == PresenceGone:\n\t\t\tfaulty = append(faulty, faultyHolder{tenure.Position, holder.Keys})", "case presence == PresenceGone:"},
+			{"rules/voting/verdict.go", "case presence == PresenceGone:\n\t\t\tverdict.Gone, faulty = append(verdict.Gone, tenure), append(faulty, faultyHolder{tenure.Position, holder.Keys})", "case presence == PresenceGone:"},
 		}},
 		{"no check for a silent newcomer", detectByTest("testing/sim", "TestSilentNewcomerPreventsAbsentVote"), []edit{
 			{"rules/voting/verdict.go", "s.IsNearbyCovered && ", ""},

@@ -11,7 +11,7 @@ func init() {
 		{"it covers an unresolved holder", byModel, []edit{{rules, "l.isFormerHolder(tenure.Position, cell)", "false"}}},
 		{"it covers an unseen holder", byResolution, []edit{{rules, "l.applyEvent(&l.resolved, record.RangeSet{record.FullRange}, EventInterrupt)", ""}}},
 		{"a pulled eviction is not unseen", detectByTest("protocol/membership", "TestPulledEvictionNeedsAnotherComparison"), []edit{
-			{"protocol/membership/publish.go", "b.unseenVersion = b.tableVersion + 1", ""},
+			{"protocol/membership/publish.go", "if isNear {\n\t\tb.unseenVersion = b.tableVersion + 1", "if isNear {"},
 		}},
 		{"pruned keys stay resolved", byResolution, []edit{{rules, "l.applyEvent(&l.resolved, previous.Subtract(retained), EventExit)", ""}}},
 		{"an incomplete comparison resolves keys", byLedger, []edit{
@@ -75,7 +75,7 @@ func init() {
 			{"protocol/replication/coverage.go", "result.member.Position(); !c.hasLostRecord(result.member) {", "result.member.Position(); true {"},
 		}},
 		{"the group is not asked", bySim("TestEmptyDiskReliesOnTheCheckpointsOfItsGroup"), []edit{
-			{"protocol/replication/coverage.go", "\tc.askForCheckpoints(verdict.Evicted)\n", ""},
+			{"protocol/replication/coverage.go", "\tc.askForCheckpoints(slices.Concat(verdict.Evicted, verdict.Gone))\n", ""},
 		}},
 	})
 }

@@ -13,7 +13,7 @@ func init() {
 			{"rules/voting/faulty.go", ">= quorum.Write", ">= quorum.Write-1"},
 		}},
 		{"2 nearer sources dismiss a holder", byLapses, []edit{{"rules/voting/faulty.go", "nearerCount >=", "nearerCount+1 >="}}},
-		{"farther sources dismiss a holder", byLapses, []edit{{"rules/voting/faulty.go", "key, source, holder", "key, holder, source"}}},
+		{"farther sources dismiss a holder", byLapses, []edit{{"rules/voting/faulty.go", "keys, source, holder", "keys, holder, source"}}},
 		{"no source dismisses a holder", detectByTest("testing/sim", "TestDisplacedSuccessorRaisesNoLossAlarm"), []edit{{"rules/voting/faulty.go", "nearerCount++", ""}}},
 		{"restarted source is continuous", byKeys, []edit{{"rules/voting/faulty.go", "case r.Disk == DiskSuspect:", "case false:"}}},
 		{"first part of a cell decides all of it", byKeys, []edit{{"rules/voting/faulty.go", "part.Last = overlap.Last", ""}}},
@@ -42,7 +42,7 @@ func init() {
 		{"list from a restored disk covers a source", detectByTest("testing/sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
 			{"protocol/replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
 		}},
-		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence == PresenceEvicted && s.IsCovered(tenure)", "presence == PresenceEvicted && s.IsCovered(tenure), presence == PresenceGone"}}},
+		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence != PresenceMember && s.IsCovered(tenure)", "presence != PresenceMember && s.IsCovered(tenure), presence == PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
 		{"restarted former holder is trusted", byEnumeration, []edit{{"rules/voting/verdict.go", "holder != nil && s.Report.Disk == DiskUnverified", "false"}}},
 		{"lost records leave the disk trusted", byEnumeration, []edit{{"rules/voting/ledger.go", "\tl.DistrustDisk(keys)\n", ""}}},

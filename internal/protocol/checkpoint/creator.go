@@ -17,6 +17,9 @@ import (
 // coverageMargin is how many active members a checkpoint reaches beyond the nearby ones. Departures bring those evictions nearer.
 const coverageMargin = quorum.GroupSize
 
+// activationMargin is coverageMargin for activations, of which quorum.GroupSize must outlast an outage. A return from an eviction voids one.
+const activationMargin = 4 * quorum.GroupSize
+
 // maxGatherDelay lets the cells of one departure share a write. Until then, a crash of a whole group leaves that departure uncovered.
 const maxGatherDelay = 2 * time.Second
 
@@ -137,7 +140,7 @@ func (c *creator) listDueCoverage(localState *membership.LocalState, keys record
 	resolved, markers := localState.Ledger.ListResolvedKeys(), localState.ListMarkers()
 	outdated := localState.Ledger.ListKeys(voting.StateComplete).Subtract(resolved)
 	for _, bounds := range splitAtRings(keys, localState.Ring.GetRingCount()) {
-		nearby := localState.ListEvictedTenures(bounds, 0)
+		nearby := localState.ListDepartedTenures(bounds, 0)
 		// The members near the ends of bounds include those near each of its cells.
 		tenures, isSettled := slices.Concat(nearby, markers, localState.ListActivations(bounds, 0)), resolved.Covers(bounds)
 		if previous, isKnown := c.settled[bounds]; isKnown && isSettled && slices.Equal(previous, tenures) && c.Log.HasLists(bounds) {
@@ -157,9 +160,9 @@ func (c *creator) listDueCoverage(localState *membership.LocalState, keys record
 				continue
 			}
 			if isSettled = false; evicted == nil {
-				evicted = localState.ListEvictedTenures(bounds, coverageMargin)
+				evicted = localState.ListDepartedTenures(bounds, coverageMargin)
 			}
-			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: slices.Concat(evicted, localState.ListActivations(cell.Range, coverageMargin))})
+			due = append(due, cellreport.Coverage{Keys: cell.Range, Evicted: slices.Concat(evicted, localState.ListActivations(cell.Range, activationMargin))})
 		}
 		if isSettled {
 			c.addSettled(bounds, tenures)

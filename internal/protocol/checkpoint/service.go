@@ -157,7 +157,7 @@ func (s *Service) SaveCheckpoints(keys record.RangeSet) {
 // A cell that stays incomplete would otherwise lose its checkpoints as its members change.
 func (s *Service) InheritCoverage(cell record.Range, epoch voting.Epoch, isCovered func(voting.Tenure) bool) {
 	localState := s.Membership.GetLocalState()
-	covered := slices.Concat(localState.ListEvictedTenures(cell, coverageMargin), localState.ListMarkers(), localState.ListActivations(cell, coverageMargin))
+	covered := slices.Concat(localState.ListDepartedTenures(cell, coverageMargin), localState.ListMarkers(), localState.ListActivations(cell, activationMargin))
 	covered = slices.DeleteFunc(covered, func(tenure voting.Tenure) bool { return !isCovered(tenure) })
 	defer s.lockLog()()
 	if s.creator.hasCheckpoint(cell, covered) {

@@ -224,6 +224,8 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 		isNear := m.publisher.GetLocalState().IsInNeighborhood(member)
 		if isUnseen {
 			m.views.noteUnseenEviction(member, isNear)
+		} else if isNear && member.State == identity.StateDeparted {
+			m.views.noteFinishedLeave(member, previous)
 		}
 		isChanged, isUrgent = true, isUrgent || isNear && (from != originHistory || previous != nil && previous.IsPresent())
 		mayWait = mayWait && (!isNear || isArrival(member, previous))

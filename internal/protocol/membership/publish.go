@@ -52,7 +52,7 @@ type viewBuilder struct {
 	tableVersion, viewVersion tableVersion
 	// The view is from publishedAt. runViewUpdates publishes the next one at dueAt, unless that is zero.
 	publishedAt, dueAt sched.Instant
-	// unseenVersion has stored the latest nearby eviction that is no former holder.
+	// unseenVersion has stored the latest nearby eviction or finished leave that is no former holder.
 	unseenVersion tableVersion
 	// departures has the members that were evicted or revoked, or began to leave, since the last view.
 	departures []*identity.Member
@@ -74,6 +74,8 @@ func (b *viewBuilder) beginViewChange() *viewChange {
 		case identity.StateDeparted:
 			if member.State != identity.StateDeparted { // It has not finished a leave.
 				change.Evicted = append(change.Evicted, member)
+			} else {
+				change.Left = append(change.Left, member)
 			}
 		default:
 			change.Present = append(change.Present, member)
@@ -214,6 +216,15 @@ func (b *viewBuilder) noteUnseenEviction(member *identity.Member, isNear bool) {
 	if isNear {
 		b.unseenVersion = b.tableVersion + 1
 	}
+}
+
+// noteFinishedLeave makes a checkpoint due for member, which is near, has finished a leave and supersedes previous unless that is nil.
+// If the node has not seen that tenure active or leaving, no former holder stands for it. The caller holds mutex.
+func (b *viewBuilder) noteFinishedLeave(member, previous *identity.Member) {
+	if previous == nil || !previous.IsPresent() || previous.State == identity.StateJoining || previous.Incarnation != member.Incarnation {
+		b.unseenVersion = b.tableVersion + 1
+	}
+	b.publisher.coverageSignal.Notify()
 }
 
 // deferChange counts a change of the table that runViewUpdates publishes. The caller holds mutex.

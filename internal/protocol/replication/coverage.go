@@ -25,7 +25,7 @@ type Checkpointer interface {
 // needsCheckpoints reports whether a checkpoint can change the outcome of verdict, or a copy needs one before its take-over.
 func (c *comparison) needsCheckpoints(verdict voting.Verdict) bool {
 	mayInherit := c.isCopy && verdict.Outcome == voting.OutcomeIncomplete && c.localState.MayNeedCheckpoints()
-	hasUnaskedHolder := len(verdict.Evicted) > 0 || verdict.NeedsDistantSources
+	hasUnaskedHolder := len(verdict.Evicted)+len(verdict.Gone) > 0 || verdict.NeedsDistantSources
 	return mayInherit || verdict.Outcome != voting.OutcomeComplete && hasUnaskedHolder && len(c.answers) >= quorum.Intersecting
 }
 
@@ -42,7 +42,7 @@ func (c *comparison) consultCheckpoints() voting.Verdict {
 	if !c.needsCheckpoints(verdict) || !c.isCopy && !c.localState.Ledger.GetState(c.cell.Range).IsCompared() {
 		return verdict
 	}
-	c.askForCheckpoints(verdict.Evicted)
+	c.askForCheckpoints(slices.Concat(verdict.Evicted, verdict.Gone))
 	c.findDistant(memberview.UnlimitedRadius)
 	if verdict = c.evaluate(); verdict.Outcome != voting.OutcomeComplete && len(c.claims) > 0 && c.fetcher.hasEveryRecord() {
 		c.service.Checkpoints.InheritCoverage(c.cell.Range, c.localState.Ledger.GetEpoch(), c.buildSurvey().IsCovered)

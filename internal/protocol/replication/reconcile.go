@@ -390,7 +390,7 @@ func (c *comparison) buildSurvey() *voting.Survey {
 		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.isNearbyCovered() && !hasUnreadableCopy,
 
-		HasUnaskedDistant: c.hasUnaskedDistant(), DistantEvicted: c.distant.Evicted, Marker: c.localState.Retirement.Mark.Marker,
+		HasUnaskedDistant: c.hasUnaskedDistant(), DistantPresent: c.distant.Present, DistantEvicted: c.distant.Evicted, Marker: c.localState.Retirement.Mark.Marker,
 	}
 }
 

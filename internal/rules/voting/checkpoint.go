@@ -9,9 +9,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// A checkpoint is the key list of a range on one member, and the evictions that the member had resolved by then.
+// A checkpoint is the key list of a range on one member, and the evictions and finished leaves that the member had resolved by then.
 // Records are immutable, so whoever stores every listed key has the records of those members, whatever has happened since.
-// Nothing else exempts an evicted member.
 
 // SetRetained must accompany each view. The node may prune every key outside retained, and names no former holder there.
 func (l *Ledger) SetRetained(retained record.RangeSet) {
@@ -20,7 +19,7 @@ func (l *Ledger) SetRetained(retained record.RangeSet) {
 	l.applyEvent(&l.resolved, retained.Subtract(previous), EventEnter)
 }
 
-// NoteUnseenDepartures must accompany a view with a new marker, or with a nearby eviction for which the caller adds no former holder.
+// NoteUnseenDepartures must accompany a view with a new marker, or with a nearby departure for which the caller adds no former holder.
 // Those members may have been in any group without the node's knowledge.
 func (l *Ledger) NoteUnseenDepartures() {
 	l.applyEvent(&l.resolved, record.RangeSet{record.FullRange}, EventInterrupt)

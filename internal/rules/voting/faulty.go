@@ -79,14 +79,19 @@ func (s *Survey) isBehindSources(keys record.Range, holder placement.Position, s
 	if len(sources) < quorum.Intersecting {
 		return false
 	}
-	// Each of two members is the nearer one on half of a ring, which does not fit between these samples.
-	samples, nearerCount := []record.Key{keys.First, keys.Interpolate(1, 3), keys.Interpolate(2, 3), keys.Last}, 0
+	nearerCount := 0
 	for _, source := range sources {
-		if !slices.ContainsFunc(samples, func(key record.Key) bool { return !s.IsNearer(key, source, holder) }) {
+		if s.isNearerToAll(keys, source, holder) {
 			if nearerCount++; nearerCount >= quorum.Intersecting {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isNearerToAll reports whether the member at a is nearer than the one at b to all of keys.
+func (s *Survey) isNearerToAll(keys record.Range, a, b placement.Position) bool {
+	// Each of two members is the nearer one on half of a ring, which does not fit between these samples.
+	return s.IsNearer(keys.First, a, b) && s.IsNearer(keys.Last, a, b) && s.IsNearer(keys.Interpolate(1, 3), a, b) && s.IsNearer(keys.Interpolate(2, 3), a, b)
 }

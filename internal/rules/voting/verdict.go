@@ -3,6 +3,7 @@ package voting
 import (
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -48,6 +49,8 @@ type Survey struct {
 	IsNearbyCovered bool
 	// HasUnaskedDistant reports that a present member beyond those can have been in the group.
 	HasUnaskedDistant bool
+	// DistantPresent has the present members within the search radius in the asker's table.
+	DistantPresent []*identity.Member
 	// DistantEvicted has the evicted members within the search radius in the asker's table.
 	DistantEvicted []Tenure
 	// Marker is that of the asker's table, or zero.
@@ -88,6 +91,8 @@ type Verdict struct {
 	Unreadable []placement.Position
 	// Evicted has the possible holders that cannot be asked until they return.
 	Evicted []Tenure
+	// Gone has the former holders with PresenceGone that no checkpoint covers.
+	Gone []Tenure
 	// NeedsDistantSources reports that only Survey.HasUnaskedDistant prevents OutcomeComplete.
 	NeedsDistantSources bool
 }
@@ -130,12 +135,12 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		tenure := holder.Tenure
 		switch presence := s.FindPresence(tenure); {
 		case s.Group.Contains(tenure.Position):
-		case presence == PresenceEvicted && s.IsCovered(tenure):
+		case presence != PresenceMember && s.IsCovered(tenure):
 			continue
 		case presence == PresenceMember:
 			countPresent(tenure.Position, holder.Keys)
 		case presence == PresenceGone:
-			faulty = append(faulty, faultyHolder{tenure.Position, holder.Keys})
+			verdict.Gone, faulty = append(verdict.Gone, tenure), append(faulty, faultyHolder{tenure.Position, holder.Keys})
 		default:
 			verdict.Evicted, faulty = append(verdict.Evicted, tenure), append(faulty, faultyHolder{tenure.Position, holder.Keys})
 		}
@@ -148,6 +153,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 	}
 	// Where the other rules fail, the group may have lost every ledger that named a former holder.
 	if s.IsNearbyCovered && counts.decide() != OutcomeComplete && len(verdict.Unreadable) == 0 {
+		verdict.Evicted = slices.DeleteFunc(verdict.Evicted, s.isDecidedByTables)
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendDistantEvictions(s.appendForgottenEvictions(verdict.Evicted))
 		verdict.Unreadable = s.listUnreadableSources()
 		counts.isEveryDiskListed = !s.hasOmittedEvictions() && len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0

@@ -28,7 +28,7 @@ var maxExemptionRates = map[exemption]float64{
 	exemptUnscaledDelay:   0.001,
 	exemptOrphanRestart:   0.0002,
 	exemptRevocation:      0.037,
-	exemptEarlierHolders:  0.002,  // A part of exemptRevocation. TestKnownBugOneOutdatedListRevivesResolvedLeavers shows the bug.
+	exemptEarlierHolders:  0.002,  // A part of exemptRevocation.
 	exemptLostGrantors:    0.0065, // The share of aged seeds that failed by it. TestKnownBugLostMemberOutlastsItsGrantors shows the bug.
 	exemptOldLoss:         0.045,
 	exemptLostDuplicate:   0.0002,

@@ -65,9 +65,9 @@ func (f *guardFixture) describeFalseAlarm(entry *member, unwritten record.Key, l
 }
 
 // This is TestEmptiedMemberNamesNoDistantFounder with a backup in place of the empty disk.
-func TestKnownBugEarlyBackupNamesADistantFounder(t *testing.T) {
+func TestEarlyBackupRevivesNoDistantFounder(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "K138", 8, func(f *guardFixture) error {
+	runGuardTest(t, "script", 8, func(f *guardFixture) {
 		f.impair(f.members...)
 		unwritten := record.Key{denseKeyPrefix}
 		founder := f.listNearest(unwritten, f.members)[1]
@@ -82,14 +82,15 @@ func TestKnownBugEarlyBackupNamesADistantFounder(t *testing.T) {
 		f.require(slices.Contains(group, restored), "%v is not in the group %v", restored, group)
 		f.restoreSnapshot(restored, backup)
 		f.restartAndSettle(group...)
-		return f.describeFalseAlarm(group[groupSize-1], unwritten, founder)
+		err := f.describeFalseAlarm(group[groupSize-1], unwritten, founder)
+		f.require(err == nil, "%v", err)
 	})
 }
 
 // This is TestRestoredReturnerRevivesNoOldLoss with a raise of the incarnation in place of the return.
-func TestKnownBugBackupBeforeARaiseRevivesAnOldLoss(t *testing.T) {
+func TestBackupBeforeARaiseRevivesNoOldLoss(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "K139", guardMemberCount, func(f *guardFixture) error {
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
 		f.impair(f.members...)
 		restored, lost, unwritten := f.nearest[0], f.nearest[1], f.saved.Key
 		unwritten[len(unwritten)-1]++
@@ -103,6 +104,7 @@ func TestKnownBugBackupBeforeARaiseRevivesAnOldLoss(t *testing.T) {
 		f.sleep(4 * f.networkFile.DepartureTimeout())
 		f.restoreSnapshot(restored, backup)
 		f.restartAndSettle(slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool { return m == lost })...)
-		return f.describeFalseAlarm(f.getFarthest(), unwritten, lost)
+		err := f.describeFalseAlarm(f.getFarthest(), unwritten, lost)
+		f.require(err == nil, "%v", err)
 	})
 }

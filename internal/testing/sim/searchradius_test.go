@@ -120,13 +120,14 @@ func (f *guardFixture) findRevivedEviction(evicted *member, tracked *trackedReco
 	return fmt.Errorf("an alarm names %v, whose records were repaired: %w", evicted, err)
 }
 
-// Fewer than 7 of the activations in the checkpoints are left.
-func TestKnownBugReturnOfMostNearbyMembersRevivesAnEviction(t *testing.T) {
+// Only 3 of the 21 nearest members keep their activations.
+func TestReturnOfMostNearbyMembersRevivesNoEviction(t *testing.T) {
 	t.Parallel()
-	runKnownBugScript(t, "late-members-widen-the-search", 30, time.Minute, func(f *guardFixture) error {
+	runGuardTest(t, "script", 30, func(f *guardFixture) {
 		holder, tracked, newcomers := f.evictHolderBeyondCheckpoints()
 		f.restartWithLateMembers(holder, newcomers[:18], f.members[0])
-		return f.findRevivedEviction(holder, tracked)
+		err := f.findRevivedEviction(holder, tracked)
+		f.require(err == nil, "%v", err)
 	})
 }
 

@@ -28,8 +28,10 @@ type Change struct {
 	Previous                              *View
 	Self                                  *identity.Member
 	Present, Evicted, Revoked, Departures []*identity.Member
-	Unanswered                            []placement.Position
-	Retirement                            *membertable.RetirementState
+	// Left has the members that have finished a leave.
+	Left       []*identity.Member
+	Unanswered []placement.Position
+	Retirement *membertable.RetirementState
 
 	// Compute sets these fields.
 	Next             *View
@@ -75,9 +77,10 @@ func (v *View) ListTrackedKeys() record.RangeSet {
 func (c *Change) BuildView(base *placement.Ring) *View {
 	view := deriveView(c.Self, c.Present, base, c.Previous)
 	if c.Previous != nil {
-		view.evictionIndex = c.Previous.evictionIndex
+		view.evictionIndex, view.leaveIndex = c.Previous.evictionIndex, c.Previous.leaveIndex
 	}
 	view.evictionIndex = view.evictionIndex.derive(c.Evicted, base.GetRingCount())
+	view.leaveIndex = view.leaveIndex.derive(c.Left, base.GetRingCount())
 	view.Evicted = c.Evicted
 	view.Unanswered, view.Retirement = c.Unanswered, c.Retirement
 	var revocations revocation.Index

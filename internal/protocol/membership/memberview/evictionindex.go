@@ -10,7 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 )
 
-// evictionIndex finds the members of View.evicted that are near a key. An old network has tens of thousands, and most views
+// evictionIndex finds the evicted members, or those that have left, that are near a key. An old network has tens of thousands, and most views
 // get no query, so the first one builds the index.
 type evictionIndex struct {
 	members []*identity.Member // ascending by position
@@ -49,14 +49,19 @@ func (x evictionIndex) appendNearest(nearby []*identity.Member, key record.Key, 
 	return nearby
 }
 
-// listEvictedNear returns those of evicted that would be among the activeCount active members nearest to either end of keys,
+// listEvictedNear is listIndexedNear for View.Evicted.
+func (v *View) listEvictedNear(keys record.Range, activeCount int) []*identity.Member {
+	return v.listIndexedNear(v.evictionIndex, keys, activeCount)
+}
+
+// listIndexedNear returns the members of index that would be among the activeCount active members nearest to either end of keys,
 // ascending by position.
-func (v *View) listEvictedNear(keys record.Range, activeCount int) (nearby []*identity.Member) {
-	if len(v.Evicted) == 0 {
+func (v *View) listIndexedNear(index evictionIndex, keys record.Range, activeCount int) (nearby []*identity.Member) {
+	if len(index.members) == 0 {
 		return nil
 	}
 	for _, key := range []record.Key{keys.First, keys.Last} {
-		nearby = v.evictionIndex.appendNearest(nearby, key, v.newNearbyFilter(key, activeCount))
+		nearby = index.appendNearest(nearby, key, v.newNearbyFilter(key, activeCount))
 	}
 	return sortDistinct(nearby)
 }

@@ -54,9 +54,9 @@ type View struct {
 	// GetActiveRing returns the ring of the active members and the local node.
 	GetActiveRing func() *placement.Ring
 	// getNeighborhood returns the arcs of neighborhoodSize active members on each side of the local node.
-	getNeighborhood func() placement.Neighborhood
-	evictionIndex   evictionIndex
-	Retirement      *membertable.RetirementState
+	getNeighborhood           func() placement.Neighborhood
+	evictionIndex, leaveIndex evictionIndex
+	Retirement                *membertable.RetirementState
 	// changedRings has the keys of the rings on which the groups of Retained may differ from those in the previous view.
 	changedRings record.RangeSet
 	// cells has the results of MatchGroup. A comparison checks the group of its cell for every request and reply.
@@ -243,9 +243,10 @@ func (v *View) ListNearbyEvictions(keys record.Range) (nearby voting.NearbyEvict
 	return nearby
 }
 
-// ListEvictedTenures is the Evicted of ListNearbyEvictions without the marker, but reaches margin active members further.
-func (v *View) ListEvictedTenures(keys record.Range, margin int) []voting.Tenure {
-	return listDepartedTenures(v.listEvictedNear(keys, nearbyActiveCount+margin))
+// ListDepartedTenures is the Evicted of ListNearbyEvictions with the finished leaves and without the marker, but reaches margin active members further.
+func (v *View) ListDepartedTenures(keys record.Range, margin int) []voting.Tenure {
+	activeCount := nearbyActiveCount + margin
+	return listDepartedTenures(append(v.listEvictedNear(keys, activeCount), v.listIndexedNear(v.leaveIndex, keys, activeCount)...))
 }
 
 // newNearbyFilter returns a function that reports whether a member is on the ring of key, behind fewer than maxActiveCount active members.
