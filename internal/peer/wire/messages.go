@@ -348,6 +348,8 @@ type SummaryAnswer struct {
 	// Unfetchable has keys that a member has listed, but whose records the replier could not fetch.
 	Unfetchable KeyList
 	Parts       []Summary
+	// IntactDuration is the time since the replier's start, or since it may last have lost a record. It is set only with a report.
+	IntactDuration time.Duration
 }
 
 // IsWholeCopy reports whether the replier counts as a copy of the range. A complete member that is full does not.

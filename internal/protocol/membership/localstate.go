@@ -26,6 +26,8 @@ type LocalState struct {
 	SupportExpiry sched.Instant
 	// Ledger has the voting state of each key.
 	Ledger voting.Ledger
+	// IntactSince is the time of the start, or of the latest Ledger.DistrustDisk.
+	IntactSince sched.Instant
 	// Unconfirmed is the keys that the node has taken over, and whose old groups may not know that yet. It gives no receipt there.
 	Unconfirmed record.RangeSet
 	// IsActivationUnconfirmed is true while the node is active and its panel may not know that yet. Both survive restarts.
@@ -115,7 +117,10 @@ func (p *localStatePublisher) Subscribe() sched.Signal {
 // updateLocalState publishes the result of change. The caller holds mutex.
 func (p *localStatePublisher) updateLocalState(change func(*LocalState)) {
 	localState := *p.GetLocalState()
-	change(&localState)
+	distrustEpoch := localState.Ledger.GetDistrustEpoch()
+	if change(&localState); localState.Ledger.GetDistrustEpoch() != distrustEpoch {
+		localState.IntactSince = p.runtime.Now()
+	}
 	// What a joining node copied before a lapse is stale, although it is not responsible for those keys yet.
 	hasStaleCopies := localState.hasLapsed && localState.Self.GetState() == identity.StateJoining
 	if localState.HasLease(p.runtime.Now()) && !hasStaleCopies {

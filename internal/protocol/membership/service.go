@@ -118,7 +118,7 @@ func New(config Config) (*Service, error) {
 	s.localState.Store(&LocalState{
 		MayLackTombstones: saved.MayLackTombstones || isTableLost, missedActivations: saved.MissedActivations,
 
-		View: view, Ledger: ledger, Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
+		View: view, Ledger: ledger, IntactSince: s.runtime.Now(), Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && view.Self.GetState() == identity.StateActive,
 	})
 	s.storeFileRevocations(func(placement.Position) bool { return true }) // New ones are departures from view, as if gossip had brought them.

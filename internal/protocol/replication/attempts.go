@@ -39,6 +39,7 @@ type attempt struct {
 	// silent has the possible holders that were no sources, if the comparison has failed for that.
 	silent  []*identity.Member
 	awaited []api.BlockingMember
+	kept    []keptAnswer
 }
 
 // isCurrent reports whether a comparison of keys in localState would have the group and the lease of a.
@@ -68,6 +69,13 @@ func (t *attemptTable) replace(keys record.Range, latest *attempt) {
 	t.attempts[keys] = latest
 }
 
+// find returns the attempt of exactly keys, or nil.
+func (t *attemptTable) find(keys record.Range) *attempt {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.attempts[keys]
+}
+
 // listCurrent returns the attempts that are current in localState.
 func (t *attemptTable) listCurrent(localState *membership.LocalState) map[record.Range]*attempt {
 	t.mutex.Lock()
@@ -88,11 +96,11 @@ func (c *comparison) isSource(member *identity.Member) bool {
 	return slices.ContainsFunc(c.answers, func(result sourceAnswer) bool { return result.member == member })
 }
 
-// noteAttempt records verdict for the status.
+// noteAttempt records verdict for the status and for the next comparison.
 func (c *comparison) noteAttempt(verdict voting.Verdict) {
 	var latest *attempt
 	if verdict.Outcome != voting.OutcomeComplete {
-		latest = &attempt{group: c.groupID, leasedAt: c.localState.LeasedAt, isCopy: c.isCopy, awaited: c.describeAwaited(verdict)}
+		latest = &attempt{group: c.groupID, leasedAt: c.localState.LeasedAt, isCopy: c.isCopy, awaited: c.describeAwaited(verdict), kept: c.listAnswersToKeep(verdict)}
 		if verdict.HasTooManySilentHolders() {
 			latest.silent = c.localState.GetMembers(verdict.Silent)
 		}

@@ -24,8 +24,9 @@ import (
 // comparison is one comparison of a cell: it fetches the records that the store lacks, and collects the sources' reports for a verdict.
 type comparison struct {
 	service *comparisonService
-	// localState is from before the first request.
+	// localState and startedAt are from before the first request.
 	localState *membership.LocalState
+	startedAt  sched.Instant
 	cell       placement.Cell
 	groupID    placement.GroupID
 	// matchedView is the latest view in which cell was found to have its group.
@@ -38,6 +39,8 @@ type comparison struct {
 	// ownReport is this node's report, and answers has those of the other sources.
 	ownReport voting.Report
 	answers   []sourceAnswer
+	// kept has the answers of earlier attempts.
+	kept []keptAnswer
 	// asked has the members that were asked.
 	asked []*identity.Member
 	// hasAskedNearby reports that asked includes every member near the cell.
@@ -63,6 +66,16 @@ type comparison struct {
 type sourceAnswer struct {
 	member *identity.Member
 	answer *wire.SummaryAnswer
+	// intactSince is the voting.ComputeIntactSince of answer.
+	intactSince sched.Instant
+}
+
+// newSourceAnswer requires that result has just arrived.
+func (c *comparison) newSourceAnswer(member *identity.Member, result summary.Result) sourceAnswer {
+	if result.Answer == nil {
+		return sourceAnswer{member: member}
+	}
+	return sourceAnswer{member, result.Answer, voting.ComputeIntactSince(c.service.Runtime.Now(), result.Answer.IntactDuration)}
 }
 
 func (a sourceAnswer) omitsEvictions() bool { return a.answer.Report.Nearby.IsOmitted }
@@ -74,7 +87,7 @@ func (s *comparisonService) newComparison(cell placement.Cell, class transport.C
 	if _, isSameGroup := localState.MatchGroup(cell.Range, groupID); !isSameGroup || !localState.HasLease(s.Runtime.Now()) {
 		return nil
 	}
-	c := &comparison{service: s, localState: localState, cell: cell, groupID: groupID, matchedView: localState.View, ownReport: report}
+	c := &comparison{service: s, localState: localState, startedAt: s.Runtime.Now(), cell: cell, groupID: groupID, matchedView: localState.View, ownReport: report}
 	c.denied, c.unreadable = map[*identity.Member][]record.Key{}, map[*identity.Member][]record.Key{}
 	c.fetcher = s.intake.newFetcher(class, cell.Range, c.listUnasked(localState.GetMembers(cell.Group)))
 	return c
@@ -91,7 +104,7 @@ func (s *comparisonService) compareCell(cell placement.Cell, sample []*identity.
 	if c == nil {
 		return false
 	}
-	c.sample = sample
+	c.sample, c.kept = sample, c.loadKeptAnswers()
 	hasDifference := sample == nil && s.differences.take(cell.Range)
 	isComplete := c.run() == voting.OutcomeComplete
 	if hasDifference {
@@ -162,7 +175,7 @@ func (c *comparison) run() voting.Outcome {
 
 // isNearbyCovered reports whether every member near the cell, and every other that was asked, is a source.
 func (c *comparison) isNearbyCovered() bool {
-	return c.hasAskedNearby && len(c.answers) == len(c.asked)
+	return c.hasAskedNearby && len(c.listSourceAnswers()) == len(c.asked)
 }
 
 // askForOmittedEvictions replaces each answer whose nearby evictions did not fit into a shared request, or preceded a current table.
@@ -181,7 +194,7 @@ func (c *comparison) askForOmittedEvictions() {
 		}
 		c.service.summaries.RequestImmediately(earlier.member, query, results.Push)
 		result, _ := results.Pop(sched.Forever)
-		replacement := sourceAnswer{earlier.member, result.Answer}
+		replacement := c.newSourceAnswer(earlier.member, result)
 		if !c.trySource(replacement) {
 			break
 		}
@@ -253,7 +266,7 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 			c.fetcher.observeReply(result.Reply)
 		}
 		probeGroup(result.Answer)
-		results.Push(sourceAnswer{result.Reply.Peer, result.Answer})
+		results.Push(c.newSourceAnswer(result.Reply.Peer, result))
 	}
 	var pending []*identity.Member
 	sendQueries := func(candidates []*identity.Member) {
@@ -371,7 +384,8 @@ func (c *comparison) buildSurvey() *voting.Survey {
 	if s.replacements.hasDamagedCopy(c.cell.Range) {
 		sources[0].Report.MarkLostRecord()
 	}
-	for _, result := range c.answers {
+	answers := c.listSourceAnswers()
+	for _, result := range answers {
 		source := voting.Source{Position: result.member.Position(), Report: result.answer.Report}
 		// The source lacks a record that may be saved, and this node does not know that record.
 		if len(result.answer.Unfetchable) >= replica.MaxReportedUnfetchableCount || slices.ContainsFunc(result.answer.Unfetchable, func(key record.Key) bool {
@@ -388,7 +402,7 @@ func (c *comparison) buildSurvey() *voting.Survey {
 		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
 		FindPresence:    s.newPresenceFinder(c.cell.Range),
 		IsNearer:        s.Membership.IsNearer,
-		IsNearbyCovered: c.isNearbyCovered() && !hasUnreadableCopy,
+		IsNearbyCovered: c.hasAskedNearby && len(answers) == len(c.asked) && !hasUnreadableCopy,
 
 		HasUnaskedDistant: c.hasUnaskedDistant(), DistantPresent: c.distant.Present, DistantEvicted: c.distant.Evicted, Marker: c.localState.Retirement.Mark.Marker,
 	}

@@ -75,6 +75,7 @@ func (s *SummaryServer) answerQuery(sender *identity.Member, query *wire.Summary
 	answer.LacksSpace = s.comparisons.shortage.listKeys().Overlaps(query.Range)
 	answer.LacksSpace = answer.LacksSpace || s.replacer.replacements.hasUnreplacedCopy(query.Range)
 	answer.DiskEpoch = s.Membership.GetDiskEpoch()
+	answer.IntactDuration = s.Runtime.Now().Sub(s.Membership.GetLocalState().IntactSince)
 	if query.PartCount == 0 && answer.IsDeferred {
 		answer.RepairDelay = max(localState.Ledger.GetDeadline(query.Range.First), localState.Ledger.GetDeadline(query.Range.Last)).Sub(s.Runtime.Now())
 	} else if query.PartCount == 0 {

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -35,9 +33,9 @@ func (f *guardFixture) requireAwaited(viewer, awaited *member, reason string) {
 }
 
 // After a crash of the whole group only rule 3 can complete its cell, and two nearby members are never running at the same time.
-func TestKnownBugAnswersOfNearbyMembersDoNotAddUp(t *testing.T) {
+func TestAnswersOfNearbyMembersAddUp(t *testing.T) {
 	t.Parallel()
-	runKnownBugScript(t, "K134", 24, 10*time.Minute, func(f *guardFixture) (symptom error) {
+	runLongLeaseScript(t, func(f *guardFixture) {
 		unwritten, entry, first, second := f.createRecordInGroup().Key, f.getFarthest(), f.nearest[groupSize+2], f.nearest[groupSize+3]
 		resumeFirst := f.pauseNode(first)
 		f.crashAndRestart(f.getGroup())
@@ -48,13 +46,10 @@ func TestKnownBugAnswersOfNearbyMembersDoNotAddUp(t *testing.T) {
 		f.refuseSummariesBriefly()
 		resumeFirst()
 		f.sleep(15 * time.Second)
-		if err := f.readThrough(entry, unwritten); !errors.Is(err, api.ErrNotFound) {
-			symptom = fmt.Errorf("the read after both members have answered returned %w, expected %w", err, api.ErrNotFound)
-		}
+		f.requireRead("after both members have answered", entry, unwritten, api.ErrNotFound)
 		resumeSecond()
 		f.sleep(15 * time.Second)
 		f.requireRead("while both run", entry, unwritten, api.ErrNotFound)
-		return symptom
 	})
 }
 
