@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | Restart (84%) | `TestKnownBugRestartWithOneMemberMissing` | No: `TestRestartsAreIndistinguishableFromRollbacks`. |
 | Leave (12%) | `TestKnownBugLeaversBesideADestroyedMember` | Not with today's departure record, which is the same after the loss of a disk. A signed statement of the verified ranges might give one. It was not built. |
-| Are evicted and return (4%) | `TestKnownBugReturnersBesideADestroyedMember` | Not with today's reports. With a further one, unknown. |
+| Are evicted and return (4%) | `TestReturnersBesideADestroyedMemberRaiseNoAlarm` | Yes, [if their processes kept running](#returners-that-kept-running). |
 | Are one more destroyed member and 3 empty disks, within about 2 s of the evictions | `TestKnownBugEmptyDisksJustAfterTwoEvictions` | Not while successors may lie. |
 
 ## The histories that a node cannot tell apart
@@ -61,3 +61,22 @@ Signing that a member was silent before the crash would not help: a snapshot fro
 A second model **confirmed** it. In the two executions of the first pair every reachable disk and message is equal, and P3 forbids 404 in the second, because A's disk has the record.
 A sixth node on the path of each acknowledgement would decide exactly 4 crashes, but not a crash of the whole network, where that node may be restored too. The limit rests on the fault model's rule that a crash cannot be told from a restore.
 It does not cover a SIGKILL on a machine that keeps running, which the journal of receipts above would decide.
+
+## Returners that kept running
+
+**Fix.** Rule 4 counts the faults since the asker's baseline, from its member table and from the time for which each source has lost no record. It uses no list of former holders, so a returner does not have to stand for unnamed successors.
+
+**Safety.** The asker has every record that was saved before its baseline, or has pruned it on 6 proofs since. So a record that it lacks has had 5 holders since then, all within the search radius. Every present member there is a source.
+A holder that does not list the record has pruned it, which leaves 6 later holders, or has lost it or restarted, which its answer says, or has departed, which the asker's current table shows. Fewer than 5 of those leave one holder.
+
+| Guard | Without it |
+| --- | --- |
+| A source that has started or lost a record counts | Successors save a record and lose their disks, and the returners answer 404: `TestIntactReturnersHideNoRecordOfTheirSuccessors`. |
+| The baseline needs support | 4 returners on a stale side would complete comparisons with each other. |
+| A new snapshot ends it, and an uncovered marker prevents the rule | Retired members are in no table. |
+| Only the eviction of the node's own latest record keeps its time | Any other adopted record is from a second process, which may have given receipts. |
+
+**Cost.** The rule compares durations on two machines. It allows for rates that differ by 1/512, which is new in the fault model. With 1/16 the test failed, because its members start 0.1 s before their baseline.
+A node keeps one time for each cell, and an undecided comparison scans its table. Returners that have crashed are still the limit above, and a source of an earlier release counts as restarted.
+
+**Tests.** Also `TestRestoredReturnersHideNoRecord`, `TestFaultsSinceTheBaseline`, `TestBaselineNeedsSupportAndAnIntactDisk`, and five mutations.

@@ -28,6 +28,7 @@ type comparisonService struct {
 	slots       transferSlots
 	stalls      stallTracker
 	attempts    attemptTable
+	baselines   baselineTable
 	agreements  agreementTable
 	differences differenceSet
 	// repairSignal wakes the repair task, and pauseSignal the periodic check.

@@ -58,6 +58,7 @@ func (s *maintainer) runMaintenance() {
 		}
 		refused = s.compareRefusedWrites(refused)
 		s.checkCatchUp(&catchUp)
+		s.comparisons.baselines.noteSupport(s.Membership.GetLocalState(), s.Runtime.Now())
 		if isReplacing.Load() {
 			continue
 		}

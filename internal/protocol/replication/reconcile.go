@@ -398,8 +398,13 @@ func (c *comparison) buildSurvey() *voting.Survey {
 		}
 		sources = append(sources, source)
 	}
+	var baseline *voting.Baseline
+	if c.hasAskedNearby && len(c.answers) == len(c.asked) {
+		baseline = c.findBaseline()
+	}
 	return &voting.Survey{
-		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
+		Baseline: baseline,
+		Keys:     c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
 		FindPresence:    s.newPresenceFinder(c.cell.Range),
 		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.hasAskedNearby && len(answers) == len(c.asked) && !hasUnreadableCopy,
@@ -456,7 +461,9 @@ func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	if finished.LacksOnlySpace {
 		adopted = voting.SelectRecoverable(adopted, s.newPresenceFinder(keys))
 	}
-	s.Membership.ApplyComparison(finished, adopted)
+	if s.Membership.ApplyComparison(finished, adopted); finished.Outcome == voting.OutcomeComplete {
+		c.noteBaseline()
+	}
 	c.updateAlarms(verdict, isUndecided)
 	return finished.Outcome
 }

@@ -17,16 +17,32 @@ func (s *Survey) isDecidedByTables(evicted Tenure) bool {
 		return source.Report.FormerHolders.FindHolder(evicted.Position) != nil &&
 			!slices.ContainsFunc(source.Report.Nearby.Evicted, func(listed Tenure) bool { return listed.Position == evicted.Position })
 	}
-	return !slices.ContainsFunc(s.Sources, isOnlyNamed) || s.isBeyondSearchRadius(evicted.Position)
+	return !slices.ContainsFunc(s.Sources, isOnlyNamed) || s.isBehindGroupOf(s.listRadiusBounds(s.IsCovered), evicted.Position)
 }
 
-// isBeyondSearchRadius reports whether quorum.GroupSize members that bound the search radius are nearer to every key than the one at position.
-// The radius of a recovery or of an accepted loss is no evidence, and does not count.
-func (s *Survey) isBeyondSearchRadius(position placement.Position) bool {
-	nearerCount := 0
+// wasNeverInGroup reports whether no source names the member at position, and it is behind quorum.GroupSize original founders.
+// Every table has those, so it has had no copy, even of a failed write.
+func (s *Survey) wasNeverInGroup(position placement.Position) bool {
+	isNamed := slices.ContainsFunc(s.Sources, func(source Source) bool { return source.Report.FormerHolders.FindHolder(position) != nil })
+	return !isNamed && s.isBehindGroupOf(s.listRadiusBounds(func(Tenure) bool { return false }), position)
+}
+
+// listRadiusBounds returns the original founders within the search radius, and the members there for whose activation isCovered is true.
+// The radius of a recovery or of an accepted loss is no evidence, and adds none.
+func (s *Survey) listRadiusBounds(isCovered func(Tenure) bool) (bounds []placement.Position) {
 	for _, member := range s.DistantPresent {
-		if member.GetState() == identity.StateActive && s.isNearerToAll(s.Keys, member.Position(), position) &&
-			(IsOriginalFounder(member) || s.IsCovered(GetActivation(member))) {
+		if member.GetState() == identity.StateActive && (IsOriginalFounder(member) || isCovered(GetActivation(member))) {
+			bounds = append(bounds, member.Position())
+		}
+	}
+	return bounds
+}
+
+// isBehindGroupOf reports whether quorum.GroupSize of bounds are nearer to every key than the member at position.
+func (s *Survey) isBehindGroupOf(bounds []placement.Position, position placement.Position) bool {
+	nearerCount := 0
+	for _, bound := range bounds {
+		if s.isNearerToAll(s.Keys, bound, position) {
 			if nearerCount++; nearerCount == quorum.GroupSize {
 				return true
 			}

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
@@ -10,7 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
-// The whole group is suspect, and its second member names an evicted holder. A lower position is nearer to every key.
+// The whole group is suspect, and its second member names an evicted holder, unless the case is unnamed. A lower position is nearer to every key.
 func TestNamedEvictionUnderRule3(t *testing.T) {
 	listed := Tenure{Position: placement.Position{9}, Incarnation: 1}
 	named := Tenure{Position: listed.Position, Incarnation: 2}
@@ -27,6 +28,8 @@ func TestNamedEvictionUnderRule3(t *testing.T) {
 		"behind 6 founders":             {6, 0, -1, false, OutcomeIncomplete},
 		"behind 6 covered activations":  {0, 6, -1, false, OutcomeIncomplete},
 		"behind 7 founders, but nearby": {7, 0, 0, false, OutcomeIncomplete},
+		"unnamed behind 7 founders":     {7, 0, 0, false, OutcomeComplete},
+		"unnamed behind 7 others":       {0, 7, 0, false, OutcomeIncomplete},
 		"listed and not covered":        {0, 0, 1, false, OutcomeIncomplete},
 		"listed and covered":            {0, 0, 1, true, OutcomeComplete},
 		"listed by another source":      {0, 0, 0, true, OutcomeIncomplete},
@@ -48,7 +51,9 @@ func TestNamedEvictionUnderRule3(t *testing.T) {
 			survey.Sources, survey.Group = append(survey.Sources, Source{Position: member.Position()}), append(survey.Group, member.Position())
 			survey.DistantPresent = append(survey.DistantPresent, member)
 		}
-		survey.Sources[1].Report.FormerHolders = HolderList{{Tenure: named, Keys: record.FullRange}}
+		if !strings.HasPrefix(name, "unnamed") {
+			survey.Sources[1].Report.FormerHolders = HolderList{{Tenure: named, Keys: record.FullRange}}
+		}
 		if testCase.listerIndex >= 0 {
 			survey.Sources[testCase.listerIndex].Report.Nearby.Evicted = []Tenure{listed}
 		}
