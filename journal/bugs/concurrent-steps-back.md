@@ -10,3 +10,7 @@
 - **Open.** Where 3 successors of a key restart, writes fail until one has copied its cell: `TestKnownBugRestartOfThreeSuccessorsStopsWrites`. Earlier receipts would end that, but P7 forbids a vote before the catch-up.
 
 **Another trigger of the open case.** A tester restored 4 of 12 members from snapshots, let them step back, and restarted all nodes during the copy. Uploads to that cell failed in 4 of 4 runs. [Further steps back](steps-back-after-the-quorum.md) extended that to other cells.
+
+**No fix within P1 and P7.** The test has 7 active members, so the group is fixed, and P1 needs 5 of them. 3 have restarted, lack saved records of the cell and cannot fetch them. P7 forbids their votes until they have, which leaves 4.
+Only two changes end that. Receipts from a restarted member in keys that it has never completed would be safe for reads, since it gave them before the restart, but weaken P7.
+Or the leavers join again, which cancels their operators' leaves, and makes any restart during a leave do so. Neither was built.

@@ -41,3 +41,16 @@ One honest member would then know the key in the second history, and none in the
 
 A cheaper variant was rejected by reasoning: the entry node could pass the key to a nearby member after its acknowledgement, and only when two members have missed the write. That costs other uploads nothing,
 but the entry node can be the liar, as in the test, or one of the 4 that are lost. Only a witness that replies before the acknowledgement closes that.
+
+### No fix within the promises
+
+Both checks above rest on "no promise requires 404 in the first history". Since [K106](k106-exemptions-name-their-holders.md), P2 does: an unwritten key must get 404 once the group has been calm for 30 minutes, unless 5 of its holders have had a fault.
+With 4 destroyed members, P2 requires 404 in the first history, P3 forbids it in the second, and every message is equal. So no rule of a read or a comparison is a fix. What remains changes the write:
+
+| Option | Cost | What it leaves |
+| --- | --- | --- |
+| 503 after 4 losses | P2 gets weaker, and one destroyed member beside 3 crashes needs the authority. | 2 liars and 3 losses |
+| 6 receipts | Writes fail with 2 members down: in 4.4% of the groups if 5% are paused, against 0.4% (calculated). | 1 liar and 5 losses, unless 5 losses give 503 |
+| A sixth member outside the group saves the key first | Each upload waits for its sixth reply, and those 4.4% for a timeout, a round trip and an fsync more. Keys without bytes need storage, hand-over and expiry, and each miss must ask for them. | The same. Also a lying entry node, which acknowledges without that member. |
+
+None removes the case, because the client trusts one entry node, which can be the liar. No prototype was built this time. The row stays open.

@@ -34,7 +34,8 @@ An answer expires after a departure timeout. An earlier release reports a durati
 
 **Cost.** A summary answer has one more field, of up to 9 bytes. A restart of any source still discards the earlier answers.
 
-**Tests.** `TestAnswersOfNearbyMembersAddUp`, `TestEarlierAnswerHidesNoCopyOfARevokedHolder`, `TestEarlierAnswerCountsOnlyWithoutALoss`, and four mutations.
+**Tests.** `TestAnswersOfNearbyMembersAddUp`, `TestEarlierAnswerCountsOnlyWithoutALoss`, and three mutations. Without the check for a loss, `TestEarlierAnswerHidesNoCopyOnAJoiner` gives its 404 again.
+A variant of it with a revoked holder gave none even without the check for gone members, so only the unit test shows that check.
 
 ## A member that never answers
 

@@ -8,9 +8,6 @@ func init() {
 		{"a gone member does not matter", detectByTest("rules/voting", "TestEarlierAnswerCountsOnlyWithoutALoss"), []edit{
 			{"rules/voting/keptanswer.go", "s.FindPresence(tenure) == PresenceGone", "false"},
 		}},
-		{"no change of the members matters", detectByTest("testing/sim", "TestEarlierAnswerHidesNoCopyOfARevokedHolder"), []edit{
-			{"rules/voting/keptanswer.go", "s.Asked, isNew) && !slices.ContainsFunc(earlier.Members,", "s.Asked[:0], isNew) && !slices.ContainsFunc(earlier.Members[:0],"},
-		}},
 		{"no answer is kept", detectByTest("testing/sim", "TestAnswersOfNearbyMembersAddUp"), []edit{
 			{"protocol/replication/attempts.go", ", kept: c.listAnswersToKeep(verdict)", ""},
 		}},

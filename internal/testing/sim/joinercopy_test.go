@@ -10,22 +10,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
+// A joiner answers the emptied group, then copies the record from the displaced holder, and is paused. That holder then loses its disk.
 func TestEarlierAnswerHidesNoCopyOnAJoiner(t *testing.T) {
 	t.Parallel()
-	runJoinerCopyScript(t, (*guardFixture).startNode)
-}
-
-// No source has lost a record, because the holder does not answer again.
-func TestEarlierAnswerHidesNoCopyOfARevokedHolder(t *testing.T) {
-	t.Parallel()
-	runJoinerCopyScript(t, func(f *guardFixture, holder *member) {
-		holder.isRetired = true
-		f.revokeMembers([]*member{holder})
-	})
-}
-
-// A joiner answers the emptied group, then copies the record from the displaced holder, and is paused. That holder then loses its disk, and replaceHolder follows.
-func runJoinerCopyScript(t *testing.T, replaceHolder func(*guardFixture, *member)) {
 	runSimpleScript(t, func(s *simulation) {
 		f := newGuardFixtureWithHour(s, 24, 10*time.Minute)
 		key, entry, displaced := f.saved.Key, f.getFarthest(), f.nearest[groupSize-1]
@@ -65,7 +52,7 @@ func runJoinerCopyScript(t *testing.T, replaceHolder func(*guardFixture, *member
 		resume := f.pauseNode(joiner)
 		f.wipeDisk(displaced)
 		f.removeFilters()
-		replaceHolder(f, displaced)
+		f.startNode(displaced)
 		for range 8 {
 			f.sleep(20 * time.Second)
 			f.requireRead("while the joiner with the last copy is paused", entry, key, api.ErrUnavailable)
