@@ -23,7 +23,7 @@ One of 1,500 seeds had a lasting alarm with only 2 faulty holders. A displaced m
 
 **Fix.** A checkpoint covers finished leaves as it covers evictions, and rule 2 does not count a covered leaver. Such seeds still count towards an exemption of their own, with a ceiling of 0.2%.
 
-**Safety.** A checkpoint covers a leaver only if a complete comparison began after its exit. Either the node named it as a former holder, which only such a comparison ends, or it never saw that tenure active or leaving, and the tombstone makes every cell unresolved.
+**Safety.** A checkpoint covers a leaver only if a complete comparison began after its exit. Either the node named it as a former holder, which only such a comparison ends, or it never saw that tenure leaving, and the tombstone makes every cell unresolved.
 The asker stores the listed keys, so it has the leaver's records, and those of any predecessor for which the leaver stood.
 
 **Rejected.** Covering accepted losses too: revocations are never retired, so a recovered network would list tens of thousands in each checkpoint.

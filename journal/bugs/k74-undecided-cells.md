@@ -80,3 +80,11 @@ A holder that does not list the record has pruned it, which leaves 6 later holde
 A node keeps one time for each cell, and an undecided comparison scans its table. Returners that have crashed are still the limit above, and a source of an earlier release counts as restarted.
 
 **Tests.** Also `TestRestoredReturnersHideNoRecord`, `TestFaultsSinceTheBaseline`, `TestBaselineNeedsSupportAndAnIntactDisk`, and five mutations.
+
+## What the baseline does not decide
+
+| Case | Why |
+| --- | --- |
+| Leavers | Only the members that stay have a baseline, and rule 1 needs 3 of those. A leaver would have to sign its verified ranges, 2 kB on 32 rings, for a case in which no comparison completes during a whole leave. |
+| Empty disks after two evictions, five replaced members, 5 lost `checkpoints` files, the displaced third checkpoint, two full members | 2 members have the evidence, and send what 2 liars do. The others would need it from outside the group, or a join would have to wait for a member without a timeout. |
+| An emptied group and a distant eviction | That member can have the last copy, and in the test it has. The alarm is true. |

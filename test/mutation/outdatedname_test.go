@@ -4,7 +4,7 @@ func init() {
 	namedEviction := detectByTest("rules/voting", "TestNamedEvictionUnderRule3")
 	registerMutations("outdated name", []mutation{
 		{"an unseen leave is covered at once", detectByTest("testing/sim", "TestUnseenLeaveIsCoveredOnlyAfterAComparison"), []edit{
-			{"protocol/membership/publish.go", "if previous == nil || !previous.IsPresent() ||", "if previous = member; false && !previous.IsPresent() ||"},
+			{"protocol/membership/publish.go", "if previous == nil || previous.GetState() != identity.StateLeaving ||", "if previous = member; false ||"},
 		}},
 		{"a covered leaver is faulty", detectByTest("testing/sim", "TestOneOutdatedListRevivesNoResolvedLeavers"), []edit{
 			{"rules/voting/verdict.go", "presence != PresenceMember && s.IsCovered(tenure)", "presence == PresenceEvicted && s.IsCovered(tenure)"},

@@ -219,9 +219,9 @@ func (b *viewBuilder) noteUnseenEviction(member *identity.Member, isNear bool) {
 }
 
 // noteFinishedLeave makes a checkpoint due for member, which is near, has finished a leave and supersedes previous unless that is nil.
-// If the node has not seen that tenure active or leaving, no former holder stands for it. The caller holds mutex.
+// If the node has not seen that tenure leaving, perhaps no former holder stands for it. The caller holds mutex.
 func (b *viewBuilder) noteFinishedLeave(member, previous *identity.Member) {
-	if previous == nil || !previous.IsPresent() || previous.State == identity.StateJoining || previous.Incarnation != member.Incarnation {
+	if previous == nil || previous.GetState() != identity.StateLeaving || previous.Incarnation != member.Incarnation {
 		b.unseenVersion = b.tableVersion + 1
 	}
 	b.publisher.coverageSignal.Notify()
