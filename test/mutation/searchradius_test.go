@@ -8,6 +8,7 @@ func init() {
 		}},
 		{"a truncated search counts as whole", detectByTest("testing/sim", "TestRestoredGroupLearnsOfDistantHolders/behind 64 members"), []edit{
 			{"protocol/membership/memberview/distant.go", "waived.Lists, radius)", "func(voting.Tenure) bool { return waived.Floor == 0 }, radius)"},
+			{"protocol/membership/memberview/distant.go", " && !voting.MayStoreKeys(member, cell)", ""},
 		}},
 		{"six covered activations end the search", radius, []edit{{"rules/voting/searchradius.go", "== quorum.GroupSize", "== quorum.GroupSize-1"}}},
 		{"an activation ignores the state sequence", radius, []edit{{"rules/voting/searchradius.go", "}, member.GetStateSequence())", "}, 0)"}}},
