@@ -36,9 +36,10 @@ Replaced files may now grow 64 KiB into that part, counted until the state has s
 `TestSmallFilesAreSavedAfterRemovalsHaveUsedThePartOfState` and `TestStateRegainsItsReserveAfterRemovals` show the two.
 
 **Footers as a second reserve.** A footer takes 40 bytes for each record, only saves the next start a scan, and is freed by a truncation, which needs no space. So the footers of a store pay for the deletion of a third of its records, ten times the threshold of a compaction.
-When under 304 KiB are spare, and a removal, a compaction or a write of the tombstones lacks space, the store drops up to 512 KiB of them, those with the least data behind them first. The segment is then as after a crash before its footer, which recovery already handles.
+When under 304 KiB are spare, and a removal, a compaction or a write of the tombstones has lacked space for 5 s, the store drops up to 512 KiB of them, those with the least data behind them first. The segment is then as after a crash before its footer, which recovery already handles.
 That ends both the stall of a surplus under 1/256 and that of a node whose whole reserve another program has taken and keeps.
 
+- Without those 5 s, every pruning on a full disk dropped footers, because a step often fails just before the holes of the previous one. The earlier tests now require that none is dropped.
 - It skips segments with damaged, unverified or unreadable entries, whose keys only the footer has.
 - Until a record is removed, the delay between drops doubles from a minute to a day. A program that takes all freed space for a week thus adds at most about 5 GB to the next scan.
 - A start writes such a footer again only outside the reserves.

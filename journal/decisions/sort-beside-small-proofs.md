@@ -16,7 +16,7 @@ Of the writes from 2 to 32 s, idle ones included, 17% fell into intervals in whi
 
 So the rule first stayed as it was. Receipts use the same small reads as proofs, and a sort that yielded to each would wait for its bound of 30 minutes on a busy node.
 
-**Fix.** The caller now tells the two apart. `ReadChunks`, which only the prover calls, pauses a sort at any size, as a removal does. Receipts and the scrub call `ConfirmChunks`, which keeps the threshold.
+**Fix.** The caller now tells the two apart. `ReadChunks`, which only the prover calls, pauses a sort at any size, as a removal does. Receipts and the listing of keys call `ConfirmChunks`, which keeps the threshold.
 `TestSortPausesForSmallProofsButNotForReceipts` shows both, with a mutation.
 
 **Cost.** A node that is challenged at least every 2 s sorts up to 30 minutes later. Neither that nor the gain was measured on a network.

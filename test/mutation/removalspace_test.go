@@ -14,7 +14,7 @@ func init() {
 			{space, "if space.costBytes > budget.UnreservedBytes {", "if false {"},
 			{space, "if !budget.allowsRemoval(r.costBytes, r.holeBytes) {", "if !budget.allowsRemoval(r.costBytes, r.holeBytes) && false {"},
 			{space, "s.runtime.Now().Add(removalSpaceTimeout)", "s.runtime.Now()"},
-			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}, keepFooters,
+			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"},
 		}},
 		{"a removal ignores that its space was taken", byStore("TestRemovalsWhoseSpaceWasTakenAreNotConfirmed"), []edit{
 			{space, "if !budget.allowsRemoval(r.costBytes, r.holeBytes) {", "if !budget.allowsRemoval(r.costBytes, r.holeBytes) && false {"},
@@ -26,16 +26,17 @@ func init() {
 		{"a blocked compaction is not reported", byStore("TestBlockedCompactionIsReportedUntilItSucceeds"), []edit{
 			{"storage/store/rewriter.go", "r.recordReclaimResult(stepCompaction, err)", ""},
 		}},
-		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "best.urgentWasteDivisor = divisor", ""}, keepFooters}},
+		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "best.urgentWasteDivisor = divisor", ""}}},
 		{"small outputs keep their padding", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{
-			{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}, {space, "best.urgentWasteDivisor = divisor", ""}, keepFooters,
+			{"storage/store/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}, {space, "best.urgentWasteDivisor = divisor", ""},
 		}},
 		{"obsolete tombstones stay while space is short", byStore("TestShortSpaceDropsObsoleteTombstones"), []edit{
-			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}, {space, "best.urgentWasteDivisor = divisor", ""}, keepFooters,
+			{"storage/store/tombstones.go", "s.isSpaceShort.Load()", "false"}, {space, "best.urgentWasteDivisor = divisor", ""},
 		}},
 		{"footers pay for no thin surplus", byStore("TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters"), []edit{keepFooters}},
 		{"footers replace no lost reserve", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{keepFooters}},
-		{"a blocked compaction drops no footer", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{{"storage/store/reclaimstall.go", "s.replaceExhaustedReserve()", ""}}},
+		{"a blocked compaction drops no footer", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{{"storage/store/reclaimstall.go", "step != stepRemoval || ", ""}}},
+		{"a brief lack of space drops footers", byStore("TestStateCannotTakeTheReserveOfCompactions"), []edit{{"storage/store/reclaimstall.go", ">= removalSpaceTimeout", ">= 0"}}},
 		{"footers are dropped without a limit", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/footerdrop.go", " || now < s.footerDrops.dueAt", ""}}},
 		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/recover.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},

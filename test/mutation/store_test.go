@@ -6,7 +6,7 @@ func init() {
 		{"proof from the page cache", detectByTest("storage/store", cacheTest+"proof"), []edit{
 			{"storage/store/batch.go", "s.recordTransfer()\n\ts.readChunks(keys, checkDevice,", "s.readChunks(keys, checkPath,"},
 		}},
-		{"confirmation from the page cache", detectByTest("storage/store", cacheTest+"scrub"), []edit{
+		{"confirmation from the page cache", detectByTest("storage/store", "TestPageCacheHidesNoBadBlockFromAConfirmation"), []edit{
 			{"storage/store/batch.go", "{\n\ts.readChunks(keys, checkDevice,", "{\n\ts.readChunks(keys, checkPath,"},
 		}},
 		{"a sort runs beside small proofs", detectByTest("storage/store", "TestSortPausesForSmallProofsButNotForReceipts"), []edit{

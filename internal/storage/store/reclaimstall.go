@@ -35,17 +35,19 @@ func (f failureStreak) isCurrent(now sched.Instant) bool {
 }
 
 func (s *Store) recordReclaimResult(step reclaimStep, err error) {
-	if step != stepRemoval && errors.Is(err, quota.ErrFull) {
-		s.replaceExhaustedReserve()
-	}
 	now := s.runtime.Now()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	streak := &s.reclaimFailures[step]
 	if !streak.isCurrent(now) {
 		streak.firstAt = now
 	}
 	streak.lastAt, streak.err = now, err
+	isPersistent := now.Sub(streak.firstAt) >= removalSpaceTimeout // A step can fail just before the holes of the previous one.
+	s.mutex.Unlock()
+	// While there is space to reclaim, a removal waits for the other steps.
+	if errors.Is(err, quota.ErrFull) && isPersistent && (step != stepRemoval || s.GetStats().UnreclaimedBytes == 0) {
+		s.replaceExhaustedReserve()
+	}
 }
 
 // CheckReclamation returns the cause while the store keeps failing to remove records or to free their space. It never blocks.

@@ -96,9 +96,6 @@ func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (bud
 		if budget.TotalBytes < max(s.account.GetReclaimStepBytes(), 2*minCompactionBytes) && s.GetStats().UnreclaimedBytes == 0 {
 			s.requestEarlyCompaction(budget.Spare)
 		}
-		if s.GetStats().UnreclaimedBytes == 0 { // Otherwise the step that lacks space makes the request.
-			s.replaceExhaustedReserve()
-		}
 		s.EndRemovals()
 		budget.isReclaiming = reservedBytes > 0 || s.GetStats().UnreclaimedBytes > 0
 		if !budget.isReclaiming || s.runtime.Now() >= deadline {

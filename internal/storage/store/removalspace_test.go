@@ -59,6 +59,13 @@ func (f *fixture) pruneConcurrently(records []record.Record, beforeCommit func()
 	return remainingCount
 }
 
+// checkFootersKept fails the test if the store has requested footer drops since the latest removal. The reserve alone must suffice.
+func (f *fixture) checkFootersKept() {
+	if f.footerDrops.delay > 0 {
+		f.t.Error("the store has dropped footers, expected its reserve to suffice")
+	}
+}
+
 // putUnsorted stores records in arrival segments, and returns them in key order.
 func (f *fixture) putUnsorted(records []record.Record) []record.Record {
 	for batch := range slices.Chunk(records, minClientBulkCount-1) {
@@ -87,7 +94,10 @@ func TestFullStoreFreesTheSpaceOfScatteredRecords(t *testing.T) {
 			runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 				records := f.putUnsorted(makeEqualRecords(1, 80_000, 200))
 				testCase.beforeAudits(f)
-				remainingCount := f.pruneConcurrently(records[:len(records)/2], func() { testCase.beforeCommit(f) })
+				remainingCount := f.pruneConcurrently(records[:len(records)/2], func() {
+					testCase.beforeCommit(f)
+					f.checkFootersKept()
+				})
 				if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 || f.CheckReclamation() != nil {
 					t.Errorf("%d surplus records and %d unreclaimed bytes remain, and CheckReclamation = %v, expected none", remainingCount, f.GetStats().UnreclaimedBytes, f.CheckReclamation())
 				}
@@ -104,7 +114,7 @@ func TestStateCannotTakeTheReserveOfCompactions(t *testing.T) {
 		for index, err := 0, error(nil); err == nil; index++ {
 			err = f.account.ReplaceFile(f.fs, fmt.Sprint("state-", index), make([]byte, vfs.BlockSize), new(int64))
 		}
-		remainingCount := f.pruneConcurrently(records[:len(records)/2], func() {})
+		remainingCount := f.pruneConcurrently(records[:len(records)/2], f.checkFootersKept)
 		if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 {
 			t.Errorf("%d surplus records and %d unreclaimed bytes remain, expected none", remainingCount, f.GetStats().UnreclaimedBytes)
 		}
@@ -169,7 +179,7 @@ func TestPruningOfTinyRecordsGainsSpace(t *testing.T) {
 		records := f.putUnsorted(makeEqualRecords(1, 120_000, 100))
 		f.fillFilesystem()
 		f.consumeSpare(3 * minCompactionBytes)
-		if remainingCount := f.pruneConcurrently(records[:24_000], func() {}); remainingCount > 0 {
+		if remainingCount := f.pruneConcurrently(records[:24_000], f.checkFootersKept); remainingCount > 0 {
 			t.Errorf("%d surplus records remain, expected 0", remainingCount)
 		}
 	})
@@ -181,7 +191,7 @@ func TestThinSurplusIsPrunedOnAFullFilesystem(t *testing.T) {
 		records := f.putUnsorted(makeEqualRecords(1, 200_000, 100))
 		f.fillFilesystem()
 		f.consumeSpare(3 * minCompactionBytes)
-		if remainingCount := f.pruneConcurrently(records[:len(records)/40], func() {}); remainingCount > 0 {
+		if remainingCount := f.pruneConcurrently(records[:len(records)/40], f.checkFootersKept); remainingCount > 0 {
 			t.Errorf("%d surplus records remain, expected 0", remainingCount)
 		}
 		f.checkContent(records[len(records)/40:])

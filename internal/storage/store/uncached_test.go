@@ -27,6 +27,16 @@ var deviceChecks = map[string]func(s *Store, stored []record.Record) bool{
 	},
 }
 
+func TestPageCacheHidesNoBadBlockFromAConfirmation(t *testing.T) {
+	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
+		records := makeRecords(1, 20_000)
+		f.putEach(records)
+		f.fs.SetBlockUnreadable(f.listSegments()[0], 10_000, true)
+		f.checkContent(records)
+		f.ConfirmChunks(getKeys(records), visitEach(func(int, []byte) { t.Error("ConfirmChunks returned a record that the device cannot read") }))
+	})
+}
+
 func TestPageCacheHidesNoBadBlock(t *testing.T) {
 	for name, isIntact := range deviceChecks {
 		t.Run(name, func(t *testing.T) {
