@@ -45,7 +45,7 @@ That ends both the stall of a surplus under 1/256 and that of a node whose whole
 - A start writes such a footer again only outside the reserves.
 
 On real processes, another program took every `reserve*` file and, for 15 s, each freed block, from a node with 60,000 records of 1 KiB. Before, the node on ext4 deleted nothing.
-A first version dropped footers only for removals, and stalled after 747 and 1,786 deletions, behind a compaction without space. Now about 13,600 surplus records took 73 s on ext4 and 137 s on XFS, in single runs, mostly in the delay after the drops that the program took.
+A first version dropped footers only for removals, and stalled after 747 and 1,786 deletions, behind a compaction without space. Now about 13,500 surplus records took 105 s on ext4 and 147 s on XFS, in single runs, mostly in the delay after the drops that the program took.
 
 It costs that scan at each start of a node that stays full. Later damage to an entry's header there is a loss without a known key. No format changes.
 Appending the steps of a compaction to one open segment would also have removed their padding, but needs a second way to move records, and helps no node without a reserve. It was not built.
