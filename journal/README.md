@@ -518,6 +518,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The CAR file of an entity lacked the file's content](bugs/entity-car-omits-content.md)
 - [Denylist rules for a directory, or with a query, left files readable](bugs/denylist-directories-and-queries.md)
 - [A request for an invitation never ended on a hung disk](bugs/invitation-hangs-on-a-hung-disk.md)
+- [Indexes of a sharded directory took 1.4 GiB](bugs/sharded-index-memory.md)
 - [K122: decoding a small block took gigabytes](bugs/k122-decoder-memory.md)
 - [K122, K123: a gateway's connections, headers and listings had no bound](bugs/k123-unbounded-connections-and-listings.md)
 - [K124: a full node deleted records, freed nothing, and lost outcomes](bugs/k124-full-node-frees-nothing.md)

@@ -5,5 +5,16 @@
 - **Cause.** A file was admitted with the memory for chunks of 256 KiB, and took 12 MiB only as its read-ahead grew, after its first bytes. The last ones admitted then waited for memory, which the others held for longer than the 2 minutes of that wait.
 - **Fix.** A file's first chunk reserves the whole read-ahead for chunks of its size, so a refusal is a 429.
 - **Result.** With an in-memory node and real HTTP clients, 3 runs cut off 6, 1 and 1 downloads before, and none after. 16 or 17 were complete, against 15 to 18, and the others got 429.
-- **Limit.** A CAR file, a range with an end, and a file whose later chunks are larger still grow after their start, and can wait as documented.
 - **Test.** `TestFileReservesItsReadAheadBeforeItsFirstByte`.
+
+## Responses that grow after their start
+
+- **Found by** another model that did not write the code. At 128 KiB/s, 15 of 32 downloads of a file whose later chunks are larger were cut off, 4 of a closed range, 2 of a CAR file, and 9 of 48 of the CAR file of a plain import with 5,000 files.
+- **Cause.** No reservation at the start can know these needs. A refused response waited for a whole read-ahead, for at most 2 minutes, while the others kept theirs until they ended.
+- **Fix.** A read-ahead is optional memory. Above 192 MiB, or while a response waits, every started one drains to 1 block and releases the rest. It resumes when that fits again. New requests leave the released memory free.
+  A refused response waits only for what it needs with 1 block, and without a timeout.
+- **Why each finishes.** A waiting response holds nothing, and needs at most 192 of 224 MiB. Each holder ends, or is closed as stalled, and new requests for trees leave its need free.
+  A continued response widens only if that fits on top of its refused need, so it is not refused at the same block again unless others have grown.
+- **Rejected.** Only removing the timeout: in the test, responses then pause for 192 s, which proxies do not wait for. Taking turns among responses: each turn repeats a CAR file's walk from its start.
+- **Test.** `TestSteadyDownloadsReduceTheirReadAheadAndFinish`, `TestStartedResponseWaitsForMemoryAsLongAsItsClient`, `TestReducedReadAheadIsWithinItsReservationAndRecovers`. On real nodes, none of the four cases cuts off or delays a download.
+- **Cost.** While memory is short, a download takes one round trip for each block. If even the needs with 1 block exceed the budget, some responses pause until others end, and new requests for trees can get 429 for that long.

@@ -13,5 +13,23 @@ func init() {
 		{"new requests take the memory that a response waits for", detectInGateway("TestNewTreeRequestsYieldToWaitingResponses"), []edit{
 			{"server/gateway/download.go", "largeReadLimitBytes-d.budget.waitingBytes", "largeReadLimitBytes"},
 		}},
+		{"a started response stops waiting for memory", detectInGateway("TestStartedResponseWaitsForMemoryAsLongAsItsClient"), []edit{
+			{blocks, "timeout = math.MaxInt64", "timeout = min(math.MaxInt64, blockRetryTimeout)"},
+		}},
+		{"a read-ahead keeps its memory while others wait", detectInGateway("TestSteadyDownloadsReduceTheirReadAheadAndFinish"), []edit{
+			{blocks, "if !w.hasStarted {", "if true {"},
+		}},
+		{"a file reads ahead beyond its reservation", detectInGateway("TestReducedReadAheadIsWithinItsReservationAndRecovers"), []edit{
+			{"storage/tree/file.go", ">= int64(maxCount) {", ">= fetchConcurrency {"},
+		}},
+		{"a CAR file reads ahead beyond its reservation", detectInGateway("TestReducedReadAheadIsWithinItsReservationAndRecovers"), []edit{
+			{"storage/tree/carqueue.go", ">= q.source.limitReadAhead(len(q.blocks)) {", ">= max(q.source.limitReadAhead(len(q.blocks)), fetchConcurrency) {"},
+		}},
+		{"an index reserves for few of its fetches", detectInGateway("TestIndexReservesAllItsConcurrentShards"), []edit{
+			{"server/gateway/pages.go", "w.window.prepareListing()", ""},
+		}},
+		{"shards without links are not charged", detectInGateway("TestIndexReservesAllItsConcurrentShards"), []edit{
+			{"storage/tree/entry.go", "service.isListing = true", ""},
+		}},
 	})
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ import (
 const (
 	// defaultHeadRetryTimeout leaves the last attempt of a HEAD its share of the node's 30 s.
 	defaultHeadRetryTimeout = 20 * time.Second
-	// blockRetryTimeout is how long a started response waits for one block, or for memory. It is below responseTimeout.
+	// blockRetryTimeout is how long a started response waits for one block on busy links. It is below responseTimeout.
 	blockRetryTimeout = 2 * time.Minute
 	// memoryWaitTimeout is how long a response that has not started waits for memory, before it is a 429.
 	memoryWaitTimeout = 500 * time.Millisecond
@@ -53,8 +54,10 @@ type treeResponse struct {
 	entry *tree.Entry
 	file  *tree.File
 	links []tree.Link
-	// hasStarted is set by WriteHeader.
-	hasStarted bool
+	// window is that of the last newEntrySource.
+	window *blockWindow
+	// hasStarted is set by WriteHeader, and hasReadAhead once a started response has used LimitReadAhead.
+	hasStarted, hasReadAhead bool
 	// isCommitted is set once a failed read would cut the response short. From then on, a read on busy links is retried.
 	isCommitted atomic.Bool
 	// streamBytes, unless zero, is the size of the file that is sent. Its first chunk reserves the whole read-ahead, while a refusal can still be a 429.
@@ -84,6 +87,9 @@ func (w *treeResponse) runAttempts(attempt func() error) error {
 		if err == nil || refusedBytes == 0 {
 			return err
 		}
+		if w.hasReadAhead {
+			refusedBytes = w.window.getRequiredBytes()
+		}
 		w.releaseMemory()
 		if err := w.waitForMemory(refusedBytes); err != nil {
 			return err
@@ -92,16 +98,18 @@ func (w *treeResponse) runAttempts(attempt func() error) error {
 }
 
 // waitForMemory replaces the finished download by one with twice refusedBytes if that is free, and otherwise with an eighth more.
+// A started response waits as long as its client does: every holder ends or is closed as stalled, and new requests for trees yield.
 func (w *treeResponse) waitForMemory(refusedBytes int) error {
 	preferredBytes, requiredBytes := min(2*refusedBytes, largeReadLimitBytes), min(refusedBytes+refusedBytes/8, largeReadLimitBytes)
 	timeout := memoryWaitTimeout
 	if w.hasStarted {
-		timeout = blockRetryTimeout
+		timeout = math.MaxInt64
+		w.setWriteDeadline(time.Time{}) // The next write sets it again.
 	}
 	w.budget.addWaitingBytes(requiredBytes)
 	defer w.budget.addWaitingBytes(-requiredBytes)
 	return retryUntil(w.request.Context(), timeout, isBusy, func() error {
-		next, err := w.budget.addDownload(w.ResponseWriter, priorityAdmitted, preferredBytes, decodedLimitBytes)
+		next, err := w.budget.addDownload(w.ResponseWriter, priorityAdmitted, preferredBytes, largeReadLimitBytes)
 		if err != nil {
 			next, err = w.budget.addDownload(w.ResponseWriter, priorityAdmitted, requiredBytes, decodedLimitBytes)
 		}
@@ -112,10 +120,28 @@ func (w *treeResponse) waitForMemory(refusedBytes int) error {
 	})
 }
 
-// newBlockSource returns a source for the current download. It reserves memory for the blocks that it reads, up to heldCount of the largest size.
-func (w *treeResponse) newBlockSource(heldCount int) tree.Source {
+// newEntrySource sets w.window, and returns the source with which the current download reads the requested entry.
+func (w *treeResponse) newEntrySource() tree.Source {
+	window := &blockWindow{download: w.download, heldCount: maxStreamBlockCount}
+	if w.hasReadAhead {
+		window = w.window.newReducedWindow(w.download)
+	}
+	w.window = window
+	source := w.newBlockSource(window)
+	source.LimitReadAhead = func(aheadCount int) int {
+		if !w.hasStarted { // A 429 is better than a start with too little memory.
+			return readAheadCount
+		}
+		w.hasReadAhead = true
+		return window.limitReadAhead(aheadCount)
+	}
+	return source
+}
+
+// newBlockSource returns a source that reserves memory for the blocks of window.
+func (w *treeResponse) newBlockSource(window *blockWindow) tree.Source {
 	var fetchedBytes atomic.Int64
-	current := w.download
+	current := window.download
 	// A refusal of memory is never retried here, where the download holds some.
 	isLinkBusy := func(code schema.Code) bool {
 		return isBusy(code) && w.isCommitted.Load() && current.getRefusedBytes() == 0
@@ -126,7 +152,7 @@ func (w *treeResponse) newBlockSource(heldCount int) tree.Source {
 		var countedBytes atomic.Int64 // A block counts once, although every attempt admits it.
 		admit := func(size int) error {
 			totalBytes := max(fetchedBytes.Add(int64(size)-countedBytes.Swap(int64(size))), w.streamBytes.Load())
-			return current.reserve(int(min(totalBytes, int64(heldCount*size))))
+			return window.admitBlock(size, totalBytes)
 		}
 		err = retryUntil(ctx, blockRetryTimeout, isLinkBusy, func() (err error) {
 			data, err = w.node.ReadRecord(key, admit)
@@ -149,8 +175,7 @@ func (w *treeResponse) resolveEntry() error {
 	if w.entry != nil {
 		return nil
 	}
-	// A file also holds its current block, and a copy of the content of one in dag-pb.
-	entry, err := w.newBlockSource(readAheadCount+2).Resolve(w.request.Context(), w.root, w.names...)
+	entry, err := w.newEntrySource().Resolve(w.request.Context(), w.root, w.names...)
 	if err == nil {
 		w.entry = &entry
 	}

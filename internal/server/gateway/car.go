@@ -72,7 +72,7 @@ func (g *Gateway) serveCAR(w *treeResponse, r *http.Request, mediaParameters map
 	}
 	body, hasBody := &replayWriter{destination: w}, false
 	err = w.runAttempts(func() error {
-		file, err := w.newBlockSource(readAheadCount+1).OpenCAR(r.Context(), w.root, w.names, options)
+		file, err := w.newEntrySource().OpenCAR(r.Context(), w.root, w.names, options)
 		if err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type readBudget struct {
 	usedBytes int
 	// waitingBytes is the sum that the responses without a download wait for. New requests for trees leave it free.
 	waitingBytes int
+	// yieldedBytes is the sum of that of the downloads. New requests for trees leave it free too.
+	yieldedBytes int
 	downloads    map[*download]struct{}
 }
 
@@ -55,6 +57,8 @@ const (
 type downloadShare struct {
 	// prepaidBytes is the least that the download counts, whatever it holds.
 	prepaidBytes, blockBytes, decodedBytes int
+	// yieldedBytes is what its read-ahead has released for other started responses. It is not charged.
+	yieldedBytes int
 }
 
 func (s downloadShare) getChargedBytes() int { return max(s.prepaidBytes, s.blockBytes+s.decodedBytes) }
@@ -65,8 +69,8 @@ type download struct {
 	budget *readBudget
 	downloadShare
 	priority downloadPriority
-	// refusedBytes is the largest share that was refused, and that the response may wait for.
-	refusedBytes int
+	// refusedShare is the largest share that was refused, and that the response may wait for.
+	refusedShare downloadShare
 	// activeReadCount is the number of reads in progress. After finish, the last of them releases the share.
 	activeReadCount int
 	isFinished      bool
@@ -122,9 +126,10 @@ func (d *download) resizeLocked(share downloadShare, limitBytes int, mayWait boo
 	}
 	err := d.budget.reserveLocked(share.getChargedBytes()-d.getChargedBytes(), limitBytes)
 	if err == nil {
+		d.budget.yieldedBytes += share.yieldedBytes - d.yieldedBytes
 		d.downloadShare = share
-	} else if mayWait {
-		d.refusedBytes = max(d.refusedBytes, share.getChargedBytes())
+	} else if mayWait && share.getChargedBytes() > d.refusedShare.getChargedBytes() {
+		d.refusedShare = share
 	}
 	return err
 }
@@ -143,7 +148,7 @@ func (d *download) reserveBlocksLocked(byteCount int) error {
 	case priorityAdmitted:
 		return d.resizeLocked(share, decodedLimitBytes, true)
 	case priorityLookup:
-		return d.resizeLocked(share, largeReadLimitBytes-d.budget.waitingBytes, false)
+		return d.resizeLocked(share, largeReadLimitBytes-d.budget.waitingBytes-d.budget.yieldedBytes, false)
 	default:
 		return d.resizeLocked(share, largeReadLimitBytes, false)
 	}
@@ -181,7 +186,7 @@ func (d *download) ReleaseDecoded(byteCount int) {
 func (d *download) getRefusedBytes() int {
 	d.budget.mutex.Lock()
 	defer d.budget.mutex.Unlock()
-	return d.refusedBytes
+	return d.refusedShare.getChargedBytes()
 }
 
 // addActiveReads counts reads that can outlive the request, and so keep its share.
@@ -203,6 +208,7 @@ func (d *download) finish() {
 func (d *download) releaseIfUnusedLocked() {
 	if d.isFinished && d.activeReadCount == 0 {
 		d.budget.usedBytes -= d.getChargedBytes()
+		d.budget.yieldedBytes -= d.yieldedBytes
 		d.downloadShare = downloadShare{}
 		delete(d.budget.downloads, d)
 	}

@@ -40,7 +40,7 @@ func storeChunk(node *fakenode.Node, index, size int) ipld.Link {
 func storeGrowingTrees(node *fakenode.Node) []string {
 	var chunks []ipld.Link
 	for index := range 40 {
-		chunks = append(chunks, storeChunk(node, index, 16<<10<<(index/34*6)))
+		chunks = append(chunks, storeChunk(node, index, 16<<10<<(index/34*7)))
 	}
 	file, directory := storeFileNode(node, chunks...), merkledag.NodeWithData(unixfs.FolderPBData())
 	for index := range 2 * listingBatchCount {

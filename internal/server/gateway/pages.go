@@ -106,6 +106,7 @@ func (w *treeResponse) listLinks() (err error) {
 		return nil
 	}
 	if err = w.resolveEntry(); err == nil {
+		w.window.prepareListing()
 		w.links, err = w.entry.ListLinks(w.request.Context(), maxListedDirectoryBytes)
 	}
 	return err
@@ -118,7 +119,7 @@ func yieldItems(w *treeResponse, yield func(listingItem) bool) error {
 		if err := w.listLinks(); err != nil {
 			return err
 		}
-		source := w.newBlockSource(listingConcurrency)
+		source := w.newBlockSource(&blockWindow{download: w.download, heldCount: listingConcurrency})
 		for batch := range slices.Chunk(w.links[yieldedCount:], listingBatchCount) {
 			items, err := describeLinks(w, source, batch)
 			if err != nil {

@@ -12,12 +12,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
-const (
-	// readAheadCount is the number of blocks that a file or a CAR file reads ahead.
-	readAheadCount = 10
-	// treeRequestBytes is the least that a directory or a large file takes from the read budget, besides its decoded links. A file holds up to 15 chunks.
-	treeRequestBytes = 15 * tree.ChunkBytes
-)
+// treeRequestBytes is what a directory or a large file must get from the read budget to start, besides its decoded links. A file holds up to 15 chunks.
+const treeRequestBytes = 15 * tree.ChunkBytes
 
 // serveTree serves /ipfs/{cid}/{path}: a block, a file, a directory listing or a CAR file.
 func (g *Gateway) serveTree(w http.ResponseWriter, r *http.Request) error {
@@ -53,7 +49,7 @@ func (g *Gateway) serveTreeOnce(response http.ResponseWriter, r *http.Request) (
 		id := w.root
 		if len(w.names) > 0 {
 			err = w.runAttempts(func() (err error) {
-				id, err = w.newBlockSource(readAheadCount).ResolveCID(r.Context(), w.root, w.names...)
+				id, err = w.newEntrySource().ResolveCID(r.Context(), w.root, w.names...)
 				return err
 			})
 		}

@@ -35,6 +35,9 @@ const minBlockCost = 512
 // fetchConcurrency is the number of blocks that a File reads ahead.
 const fetchConcurrency = 10
 
+// MaxListingFetchCount bounds the concurrent fetches of Entry.ListLinks. boxo calls GetMany from 32 goroutines.
+const MaxListingFetchCount = 32 * fetchConcurrency
+
 // Fetch returns the hash-verified bytes of a record. It must be safe for concurrent use.
 type Fetch func(context.Context, record.Key) ([]byte, error)
 
@@ -81,6 +84,8 @@ type blockService struct {
 	// allowance is the number of bytes that Get may still fetch.
 	allowance atomic.Int64
 	maxBytes  int64
+	// isListing also charges blocks without links, because GetMany queues any number of them.
+	isListing bool
 
 	mutex        sync.Mutex // Protects decodedBytes, which is what the service holds of source.Budget.
 	decodedBytes int

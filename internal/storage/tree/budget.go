@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"iter"
+	"math"
 	"runtime"
 
 	"github.com/ipfs/go-cid"
@@ -39,6 +40,9 @@ type Source struct {
 	FetchSmall func(context.Context, record.Key) ([]byte, bool)
 	// Budget may be nil. Resolve releases what it reserves. What an open File or a list of links holds is the caller's to release.
 	Budget Budget
+	// LimitReadAhead may be nil. A File or a CAR calls it between blocks, with the number that it has read ahead and holds.
+	// It returns how many that may be, which is at least 1.
+	LimitReadAhead func(aheadCount int) (maxCount int)
 	// CheckBlock, unless nil, is called before each block is read, also one that its CID contains. Its error ends the read.
 	CheckBlock func(cid.Cid) error
 	// CheckPath, unless nil, is called with the path from the root of each entry of which a CAR file has a block. Its error ends the file.
@@ -61,6 +65,13 @@ func (s Source) releaseBytes(byteCount int) {
 	if s.Budget != nil && byteCount > 0 {
 		s.Budget.ReleaseDecoded(byteCount)
 	}
+}
+
+func (s Source) limitReadAhead(aheadCount int) (maxCount int) {
+	if s.LimitReadAhead == nil {
+		return math.MaxInt
+	}
+	return s.LimitReadAhead(aheadCount)
 }
 
 func (s Source) fetchSmall(ctx context.Context, id cid.Cid) ([]byte, bool) {
@@ -137,6 +148,9 @@ func (s *blockService) reserveDecoded(id cid.Cid, block []byte) error {
 		return nil
 	}
 	byteCount := estimateDecodedBytes(id, block)
+	if s.isListing {
+		byteCount = max(byteCount, 2*len(block))
+	}
 	if byteCount == 0 {
 		return nil
 	}

@@ -43,6 +43,11 @@ func (q *carQueue) reserveBlock(ctx context.Context, id cid.Cid, isSmall bool) (
 	if err := q.writeUntil(ctx, SmallFetchConcurrency-block.slotCount); err != nil {
 		return nil, err
 	}
+	for len(q.blocks) >= q.source.limitReadAhead(len(q.blocks)) {
+		if err := q.writeUntil(ctx, q.usedSlots-1); err != nil {
+			return nil, err
+		}
+	}
 	q.blocks, q.isQueued[id], q.usedSlots = append(q.blocks, block), true, q.usedSlots+block.slotCount
 	return block.fetched, nil
 }

@@ -133,6 +133,7 @@ func newEntry(source Source, node ipld.Node) (Entry, error) {
 // newBlockReader returns a reader of the blocks below e, which holds the budget of e's own block.
 func (e Entry) newBlockReader(maxBytes int64) (*blockService, error) {
 	service := newBlockReader(e.source, maxBytes)
+	service.isListing = true
 	return service, service.reserveDecoded(e.CID, e.node.RawData())
 }
 

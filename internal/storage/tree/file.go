@@ -197,10 +197,11 @@ func (c *fileCursor) fetchNextChild(frame *fileFrame) ([]byte, error) {
 	if err := c.ctx.Err(); err != nil {
 		return nil, err
 	}
+	maxAheadCount := min(c.source.limitReadAhead(int(c.aheadCount.Load())), fetchConcurrency)
 	if len(frame.ahead) == 0 {
 		c.startFetch(frame)
 	}
-	c.readAhead()
+	c.readAhead(maxAheadCount)
 	fetched := <-frame.ahead[0]
 	frame.nextIndex, frame.ahead[0], frame.ahead = frame.nextIndex+1, nil, frame.ahead[1:]
 	c.aheadCount.Add(-1)
@@ -208,12 +209,12 @@ func (c *fileCursor) fetchNextChild(frame *fileFrame) ([]byte, error) {
 }
 
 // readAhead starts the fetches of the next children in the file's order. It stops after one that probably has links, whose children precede the rest.
-func (c *fileCursor) readAhead() {
+func (c *fileCursor) readAhead(maxCount int) {
 	for depth := len(c.frames) - 1; depth >= max(len(c.frames)-2, 0); depth-- {
 		frame := &c.frames[depth]
 		for index, child := range frame.children[frame.nextIndex:] {
 			if index == len(frame.ahead) {
-				if c.aheadCount.Load() >= fetchConcurrency {
+				if c.aheadCount.Load() >= int64(maxCount) {
 					return
 				}
 				c.startFetch(frame)
