@@ -217,7 +217,7 @@ func TestCollectorsPassHeadsOn(t *testing.T) {
 				silent = receiver
 				return true
 			}
-			return false
+			return getMethod(packet) == wire.MethodHoldHead // The collector that misses the report would also forward the head that it holds.
 		})
 		f.requireVerifiedPruning()
 		f.require(silent != nil && relayingCount == notaryCount && directCount == 0,
