@@ -9,7 +9,7 @@ func init() {
 			{"protocol/replication/reconcile.go", "sources[0].Report.MarkLostRecord()", ""},
 		}},
 		{"an entrant dismisses a holder that is a source", detectByTest("testing/sim", "TestLyingNewcomerAndAnEmptiedHolderHideNoRecord"), []edit{
-			{"rules/voting/faulty.go", "continuous = slices.DeleteFunc(continuous, s.isEntrant)", ""},
+			{"rules/voting/faulty.go", "continuous = slices.DeleteFunc(continuous, s.isEntrant)", "continuous = slices.Clip(continuous)"},
 		}},
 	})
 }

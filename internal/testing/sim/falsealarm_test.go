@@ -13,6 +13,20 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
+// forbidFormerHolder fails the run if namer reports holder, with at least minIncarnation, as a former holder of key.
+func (f *guardFixture) forbidFormerHolder(namer, holder *member, minIncarnation uint64, key record.Key) {
+	f.addFilter(wire.MethodSummarize, func(packet *simnet.Packet, _, _ *member) {
+		reply, err := wire.Decode[wire.SummarizeReply](packet.Message)
+		if packet.Request == nil || err != nil || f.membersByKey[packet.From] != namer {
+			return
+		}
+		for _, answer := range reply.Answers {
+			named := answer.Report.FormerHolders.FindHolder(holder.certificate.Position)
+			f.require(named == nil || named.Tenure.Incarnation < minIncarnation || !named.Keys.Contains(key), "%v names %v as a former holder", namer, holder)
+		}
+	})
+}
+
 // The emptied member starts from the network file, in which the evicted founder is in nearly every group.
 func TestEmptiedMemberNamesNoDistantFounder(t *testing.T) {
 	t.Parallel()
@@ -26,6 +40,7 @@ func TestEmptiedMemberNamesNoDistantFounder(t *testing.T) {
 		f.sleep(4 * f.networkFile.DepartureTimeout())
 		group := f.listNearest(unwritten, f.selectMembers((*member).isServing))[:groupSize]
 		f.wipeDisk(group[0])
+		f.forbidFormerHolder(group[0], founder, 0, unwritten)
 		f.restartAndSettle(group...)
 		f.sleep(2 * f.networkFile.DepartureTimeout())
 		f.requireRead("after the power loss", group[1], unwritten, api.ErrNotFound)
@@ -50,6 +65,7 @@ func TestRestoredReturnerRevivesNoOldLoss(t *testing.T) {
 		f.waitForEvictions(f.getFarthest(), []*member{lost})
 		f.sleep(4 * f.networkFile.DepartureTimeout())
 		f.restoreSnapshot(restored, backup)
+		f.forbidFormerHolder(restored, lost, 1, unwritten)
 		f.restartAndSettle(slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool { return m == lost })...)
 		f.sleep(2 * f.networkFile.DepartureTimeout())
 		f.requireRead("after the power loss", f.getFarthest(), unwritten, api.ErrNotFound)
