@@ -40,6 +40,7 @@ When under 304 KiB are spare, and a removal, a compaction or a write of the tomb
 That ends both the stall of a surplus under 1/256 and that of a node whose whole reserve another program has taken and keeps.
 
 - Without those 5 s, every pruning on a full disk dropped footers, because a step often fails just before the holes of the previous one. The earlier tests now require that none is dropped.
+- One request drops at most about half of the footers. A node with 180 MB of larger records had lost them all at once to the other program.
 - It skips segments with damaged, unverified or unreadable entries, whose keys only the footer has.
 - Until a record is removed, the delay between drops doubles from a minute to a day. A program that takes all freed space for a week thus adds at most about 5 GB to the next scan.
 - A start writes such a footer again only outside the reserves.

@@ -37,6 +37,7 @@ func init() {
 		{"footers replace no lost reserve", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{keepFooters}},
 		{"a blocked compaction drops no footer", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{{"storage/store/reclaimstall.go", "step != stepRemoval || ", ""}}},
 		{"a brief lack of space drops footers", byStore("TestStateCannotTakeTheReserveOfCompactions"), []edit{{"storage/store/reclaimstall.go", ">= removalSpaceTimeout", ">= 0"}}},
+		{"one request drops every footer", byStore("TestRequestForFooterDropsLeavesSomeForTheNext"), []edit{{"storage/store/footerdrop.go", "totalBytes/2", "totalBytes"}}},
 		{"footers are dropped without a limit", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/footerdrop.go", " || now < s.footerDrops.dueAt", ""}}},
 		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/recover.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},

@@ -18,6 +18,7 @@ const (
 	// minReserveBytes covers a step of a compaction, and a removal of minNarrowedCount records.
 	minReserveBytes = minCompactionBytes + 48<<10
 	// One request drops footers until it has freed footerDropBytes, or has added maxScanBytes to the scan of the next Open.
+	// It also ends at half of all footers, so that a later one can succeed.
 	footerDropBytes = 2 * minCompactionBytes
 	maxScanBytes    = 256 << 20
 	// The delay between requests doubles until a record is removed, because another program may be taking the freed space.
@@ -62,9 +63,12 @@ func (s *Store) requestFooterDrops() {
 		return !g.cataloged.isSealed || g.drain != nil || g.salvage.isRestored || !isIntact || shares[g] == 0
 	})
 	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(shares[b], shares[a]) })
-	var freedBytes, scanBytes int64
+	var totalBytes, freedBytes, scanBytes int64
 	for _, current := range candidates {
-		if freedBytes >= footerDropBytes || scanBytes >= maxScanBytes {
+		totalBytes += current.getFooterBytes()
+	}
+	for _, current := range candidates {
+		if freedBytes >= min(footerDropBytes, totalBytes/2) || scanBytes >= maxScanBytes {
 			break
 		}
 		current.isFooterDropDue = true

@@ -75,3 +75,15 @@ func TestStoreWithoutAReserveFreesSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestForFooterDropsLeavesSomeForTheNext(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		f.putEach(makeEqualRecords(1, 200, 200_000))
+		f.restart()
+		initialCount := f.countFooters()
+		f.requestFooterDrops()
+		if f.sleep(time.Second); f.countFooters() != initialCount/2 || initialCount < 2 {
+			t.Errorf("%d of %d footers remain, expected half", f.countFooters(), initialCount)
+		}
+	})
+}
