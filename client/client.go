@@ -11,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -28,6 +30,8 @@ const (
 	dialTimeout         = 10 * time.Second
 	// responseHeaderTimeout exceeds the 30 s within which a node answers.
 	responseHeaderTimeout = 45 * time.Second
+	// minUploadRate is the gateway's, in bytes per second.
+	minUploadRate = 32 << 10
 	// idleTimeout is below the gateway's, so that the client closes an idle connection first.
 	idleTimeout = 90 * time.Second
 	// transferTimeout bounds one attempt, and restarts after each progressBytes of the response. It exceeds the gateway's own limits.
@@ -47,13 +51,15 @@ type Client struct {
 	baseURL    string
 	httpClient *http.Client
 	// defaultTransport is that of httpClient, unless WithHTTPClient has replaced it.
-	defaultTransport *http.Transport
-	authorization    string
-	retryCount       int
+	defaultTransport    *http.Transport
+	hasCustomHTTPClient bool
+	authorization       string
+	retryCount          int
 	// backpressureTimeout is the age of a request from which each of its 429s counts towards retryCount.
 	backpressureTimeout time.Duration
 	// stallTimeout bounds one read of a stream.
-	stallTimeout  time.Duration
+	stallTimeout time.Duration
+	// lastSuccessAt is also set by each progressBytes of a successful response.
 	lastSuccessAt atomic.Pointer[time.Time]
 	// pendingCount is the attempts that await their reply.
 	pendingCount atomic.Int64
@@ -74,7 +80,7 @@ func WithToken(token string) Option {
 // WithRetries repeats a request up to retryCount times after a network error, a corrupt transfer or a status of 408,
 // 429, 502, 503 or 504. It waits for the Retry-After time plus an exponential backoff. The default is no retries.
 // In a request's first 5 minutes, a 429 within 30 s of any successful request does not count towards a positive retryCount.
-// Nor does one in its first 30 s while another request awaits its reply.
+// Nor does one in its first 30 s while another request awaits its reply, or an interrupted attempt of Get that has received 32 KiB of new bytes.
 func WithRetries(retryCount int) Option { return func(c *Client) { c.retryCount = retryCount } }
 
 // WithBackpressureTimeout replaces the 5 minutes of WithRetries. A gateway admits retries in no order, so a request can wait for many later ones.
@@ -95,7 +101,7 @@ func WithTransportWrapper(wrap func(*http.Transport) http.RoundTripper) Option {
 
 // WithHTTPClient replaces the default HTTP client.
 func WithHTTPClient(httpClient *http.Client) Option {
-	return func(c *Client) { c.httpClient = httpClient }
+	return func(c *Client) { c.httpClient, c.hasCustomHTTPClient = httpClient, true }
 }
 
 // New returns a client of the gateway at gatewayURL, such as "http://127.0.0.1:7480". The scheme defaults to http.
@@ -116,15 +122,14 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 		stallTimeout:        transferTimeout,
 		backpressureTimeout: maxRetryAfter,
 		defaultTransport: &http.Transport{
-			Proxy:                 http.ProxyFromEnvironment,
-			DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
-			TLSHandshakeTimeout:   dialTimeout,
-			ResponseHeaderTimeout: responseHeaderTimeout,
-			IdleConnTimeout:       idleTimeout,
-			MaxIdleConnsPerHost:   maxIdleConnections,
-			ReadBufferSize:        transportBufferSize,
-			WriteBufferSize:       transportBufferSize,
-			DisableCompression:    true,
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSHandshakeTimeout: dialTimeout,
+			IdleConnTimeout:     idleTimeout,
+			MaxIdleConnsPerHost: maxIdleConnections,
+			ReadBufferSize:      transportBufferSize,
+			WriteBufferSize:     transportBufferSize,
+			DisableCompression:  true,
 		},
 	}
 	c.httpClient = &http.Client{Transport: c.defaultTransport, CheckRedirect: checkRedirect}
@@ -148,6 +153,8 @@ type request struct {
 	isStream bool
 	// consume, if set, reads a successful response.
 	consume func(*http.Response) error
+	// download, if set, selects the range of each attempt.
+	download *recordDownload
 }
 
 // send performs call, with retries.
@@ -158,10 +165,12 @@ func (c *Client) send(ctx context.Context, call request) error {
 		isRetryable, err := c.sendOnce(ctx, call)
 		c.pendingCount.Add(-1)
 		if err == nil {
-			c.lastSuccessAt.Store(new(time.Now()))
+			c.recordSuccess()
 			return nil
 		}
-		if c.retryCount == 0 || !c.isBackpressure(err, startedAt) || time.Since(startedAt) > c.backpressureTimeout {
+		if _, hasProgressed := errors.AsType[progressError](err); hasProgressed && c.retryCount > 0 {
+			failureCount, backoff, startedAt = 0, minRetryDelay, time.Now()
+		} else if c.retryCount == 0 || !c.isBackpressure(err, startedAt) || time.Since(startedAt) > c.backpressureTimeout {
 			failureCount++
 		}
 		if !isRetryable || failureCount > c.retryCount || errors.Is(err, ctx.Err()) {
@@ -179,6 +188,8 @@ func (c *Client) send(ctx context.Context, call request) error {
 		backoff = min(2*backoff, maxRetryDelay)
 	}
 }
+
+func (c *Client) recordSuccess() { c.lastSuccessAt.Store(new(time.Now())) }
 
 // isBackpressure reports whether err, of a request from startedAt, is a 429 that the client's other requests explain.
 func (c *Client) isBackpressure(err error, startedAt time.Time) bool {
@@ -208,14 +219,17 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 			httpRequest.Header.Set("Authorization", c.authorization)
 		}
 	}
-	response, err := c.httpClient.Do(httpRequest)
+	if call.download != nil {
+		call.download.setRange(httpRequest.Header)
+	}
+	response, err := c.sendWithHeaderTimeout(httpRequest, cancelStream)
 	if err != nil {
 		return true, err
 	}
 	if call.isStream {
 		response.Body = stallGuard{response.Body, c.stallTimeout, cancelStream}
 	} else {
-		response.Body = &progressReader{ReadCloser: response.Body, timer: timer}
+		response.Body = &progressReader{ReadCloser: response.Body, timer: timer, onProgress: c.recordSuccess}
 	}
 	defer func() {
 		// Only a connection whose response was read to the end is reused.
@@ -224,7 +238,7 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	}()
 	if response.StatusCode/100 != 2 {
 		statusErr := parseStatusError(response)
-		return statusErr.isRetryable(), statusErr
+		return statusErr.isRetryable() || call.download != nil && call.download.handleRefusal(statusErr), statusErr
 	}
 	if err := checkGatewayResponse(call.method, response); err != nil {
 		return false, err
@@ -235,6 +249,25 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 		}
 	}
 	return false, nil
+}
+
+// sendWithHeaderTimeout calls cancel if the response is overdue. A written body may still be in the buffers of a socket or a tunnel,
+// so the timeout includes its transfer at minUploadRate. A client from WithHTTPClient has its own timeouts.
+func (c *Client) sendWithHeaderTimeout(httpRequest *http.Request, cancel context.CancelCauseFunc) (*http.Response, error) {
+	if c.hasCustomHTTPClient {
+		return c.httpClient.Do(httpRequest)
+	}
+	timeout := responseHeaderTimeout + time.Duration(httpRequest.ContentLength)*time.Second/minUploadRate
+	var isFinished atomic.Bool // A response can precede the end of the write.
+	timer := time.AfterFunc(math.MaxInt64, func() {
+		if !isFinished.Load() {
+			cancel(&net.OpError{Op: fmt.Sprintf("no response headers within %v", timeout.Round(time.Second)), Err: context.DeadlineExceeded})
+		}
+	})
+	defer timer.Stop()
+	defer isFinished.Store(true)
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { timer.Reset(timeout) }}
+	return c.httpClient.Do(httpRequest.WithContext(httptrace.WithClientTrace(httpRequest.Context(), trace)))
 }
 
 // maxDocumentBytes bounds a JSON response. A table of 40,000 members on 32 rings takes about 130 MiB.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 )
@@ -22,24 +21,10 @@ func (c *Client) Put(ctx context.Context, data []byte) (WriteResult, error) {
 	return result, err
 }
 
-// Get returns the bytes of the record with key, after verifying their hash.
+// Get returns the bytes of the record with key, after verifying their hash. A retry continues an interrupted response.
 func (c *Client) Get(ctx context.Context, key Key) ([]byte, error) {
-	var data []byte
-	err := c.send(ctx, request{method: http.MethodGet, path: "/v1/records/" + key.String(), consume: func(response *http.Response) (err error) {
-		if size := response.ContentLength; size >= 0 && size <= MaxRecordSize {
-			data = make([]byte, size)
-			_, err = io.ReadFull(response.Body, data)
-		} else {
-			data, err = io.ReadAll(io.LimitReader(response.Body, MaxRecordSize))
-		}
-		if err != nil {
-			return err
-		}
-		if actual := ComputeKey(data); actual != key {
-			return fmt.Errorf("%w: received %d bytes with SHA-256 %s", ErrHashMismatch, len(data), actual)
-		}
-		return nil
-	}})
+	download := &recordDownload{key: key}
+	err := c.send(ctx, request{method: http.MethodGet, path: "/v1/records/" + key.String(), download: download, consume: download.consumeResponse})
 	// Under a wrong URL such as GATEWAY/ipfs/CID, a gateway says "not found" about something other than the record.
 	if statusErr, ok := errors.AsType[*StatusError](err); ok && errors.Is(statusErr.cause, ErrNotFound) && !strings.Contains(statusErr.Message, key.String()) {
 		statusErr.cause = nil
@@ -47,5 +32,5 @@ func (c *Client) Get(ctx context.Context, key Key) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return data, nil
+	return download.data, nil
 }

@@ -20,11 +20,12 @@ func (g stallGuard) Read(destination []byte) (int, error) {
 	return g.ReadCloser.Read(destination)
 }
 
-// progressReader is a response body that resets timer to transferTimeout after each progressBytes.
+// progressReader is a response body that resets timer to transferTimeout, and calls onProgress, after each progressBytes.
 type progressReader struct {
 	io.ReadCloser
-	timer     *time.Timer
-	byteCount int
+	timer      *time.Timer
+	onProgress func()
+	byteCount  int
 }
 
 func (r *progressReader) Read(destination []byte) (int, error) {
@@ -32,6 +33,7 @@ func (r *progressReader) Read(destination []byte) (int, error) {
 	if r.byteCount += count; r.byteCount >= progressBytes {
 		r.byteCount = 0
 		r.timer.Reset(transferTimeout)
+		r.onProgress()
 	}
 	return count, err
 }

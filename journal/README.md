@@ -574,6 +574,9 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Open: one slow holder delays a batch read by 3.5 s](bugs/slow-holder-delays-batch-reads.md)
 - [`receipt verify --file` accepted a truncated file](bugs/part-of-a-file-matches-a-receipt.md)
 - [The commands did not unescape the path of a deposit link](bugs/escaped-deposit-links.md)
+- [Two restores on slow links made each other fail](bugs/restores-cut-each-other-off.md)
+- [A steady upload through a tunnel timed out after 45 s](bugs/buffered-upload-times-out.md)
+- [The deposit page failed on an uplink of 300 kbit/s](bugs/deposit-page-on-a-slow-uplink.md)
 - [100 withheld records stopped every restore](bugs/withheld-records-stop-a-restore.md)
 - [Anyone could write through a tunnel to a default gateway](bugs/writes-through-a-tunnel.md)
 - [After a recovery, the search for holders ended at 64 founders](bugs/recovery-search-radius.md)

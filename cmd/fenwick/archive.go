@@ -69,7 +69,7 @@ Exit status: 0 if every file is present with the right content, 1 otherwise.`,
 	var options archive.RestoreOptions
 	addCIDFlag(command, &options.CID)
 	command.Flags().StringVarP(&options.OutputDirectory, "output", "o", ".", "`DIRECTORY` under which to write")
-	command.Flags().IntVar(&options.Parallelism, "parallel", archive.DefaultRestoreParallelism, "number of concurrent reads")
+	command.Flags().IntVar(&options.Parallelism, "parallel", archive.DefaultRestoreParallelism, "most concurrent reads; a slow link gets fewer")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
 		return archive.Restore(command.Context(), gateway, console, arguments[0], options)
 	})

@@ -48,9 +48,14 @@ func resolveSource(ctx context.Context, gateway *client.Client, source string) (
 	if err != nil {
 		return tree.Entry{}, err
 	}
-	blocks := newSource(gateway)
-	blocks.Fetch = limitFetch(blocks.Fetch)
-	return blocks.Resolve(ctx, root, names...)
+	return newLimitedSource(gateway).Resolve(ctx, root, names...)
+}
+
+// newLimitedSource is newSource for a reader of many chunks.
+func newLimitedSource(gateway *client.Client) tree.Source {
+	source := newSource(gateway)
+	source.Fetch = limitFetch(source.Fetch)
+	return source
 }
 
 // Export writes the entry at source, "CID" or "CID/PATH", to outputPath. An outputPath of "-" selects Stdout, and an
@@ -92,7 +97,7 @@ func ExportCAR(ctx context.Context, gateway *client.Client, console Console, sou
 	if err != nil {
 		return err
 	}
-	file, err := newSource(gateway).OpenCAR(ctx, root, names, tree.CAROptions{Scope: tree.ScopeAll})
+	file, err := newLimitedSource(gateway).OpenCAR(ctx, root, names, tree.CAROptions{Scope: tree.ScopeAll})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -13,25 +14,44 @@ import (
 const (
 	// minFetchLimit exceeds the read-ahead of one file.
 	minFetchLimit = 12
+	// minRecordFetchLimit reads of the largest size take a twelfth of a gateway's memory for large reads.
+	minRecordFetchLimit = 4
 	// fetchRateDuration is the time constant of the measured rate, and so about how long the further reads in progress need.
 	fetchRateDuration = 10 * time.Second
 )
 
 // fetchLimiter bounds the concurrent reads by the rate at which they finish. Hundreds of reads that share a slow link would all time out.
 type fetchLimiter struct {
-	fetch tree.Fetch
+	fetch    tree.Fetch
+	minLimit int
+	// getWeight returns what a finished read adds to recentChunkCount, from 0 to 1.
+	getWeight func(data []byte, err error) float64
 
 	mutex       sync.Mutex // Protects the fields below.
 	hasCapacity *sync.Cond
 	activeCount int
-	// recentChunkCount counts the chunks received until updatedAt, with exponential decay.
+	// recentChunkCount sums the weights of the reads until updatedAt, with exponential decay.
 	recentChunkCount float64
 	updatedAt        time.Time
 }
 
 // limitFetch returns fetch with a fetchLimiter. A call that waits notices the end of its context only once another returns.
 func limitFetch(fetch tree.Fetch) tree.Fetch {
-	l := &fetchLimiter{fetch: fetch, updatedAt: time.Now()}
+	return newLimitedFetch(fetch, minFetchLimit, func(data []byte, _ error) float64 { return min(float64(len(data))/tree.ChunkBytes, 1) })
+}
+
+// limitRecordFetch is limitFetch for records of up to client.MaxRecordSize. It starts with fewer reads, and so lets every answer raise the limit.
+func limitRecordFetch(fetch tree.Fetch) tree.Fetch {
+	return newLimitedFetch(fetch, minRecordFetchLimit, func(_ []byte, err error) float64 {
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return 0
+		}
+		return 1
+	})
+}
+
+func newLimitedFetch(fetch tree.Fetch, minLimit int, getWeight func([]byte, error) float64) tree.Fetch {
+	l := &fetchLimiter{fetch: fetch, minLimit: minLimit, getWeight: getWeight, updatedAt: time.Now()}
 	l.hasCapacity = sync.NewCond(&l.mutex)
 	return l.fetchRecord
 }
@@ -49,7 +69,7 @@ func (l *fetchLimiter) fetchRecord(ctx context.Context, key client.Key) ([]byte,
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updateLimit()
-	l.activeCount, l.recentChunkCount = l.activeCount-1, l.recentChunkCount+min(float64(len(data))/tree.ChunkBytes, 1)
+	l.activeCount, l.recentChunkCount = l.activeCount-1, l.recentChunkCount+l.getWeight(data, err)
 	// The limit has grown by at most 1, and one read has ended.
 	l.hasCapacity.Signal()
 	l.hasCapacity.Signal()
@@ -60,5 +80,5 @@ func (l *fetchLimiter) fetchRecord(ctx context.Context, key client.Key) ([]byte,
 func (l *fetchLimiter) updateLimit() int {
 	now := time.Now()
 	l.recentChunkCount, l.updatedAt = l.recentChunkCount*math.Exp(-float64(now.Sub(l.updatedAt))/float64(fetchRateDuration)), now
-	return minFetchLimit + int(l.recentChunkCount)
+	return l.minLimit + int(l.recentChunkCount)
 }

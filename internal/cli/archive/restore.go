@@ -35,7 +35,7 @@ const (
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	OutputDirectory string
-	// Parallelism is the number of concurrent reads.
+	// Parallelism is the most concurrent reads. A slow link gets fewer.
 	Parallelism int
 	// CID is as in CheckOptions.
 	CID string
@@ -79,6 +79,7 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	r := &restorer{
 		source: newSource(gateway), output: output, imported: imported, readSlots: semaphore.NewWeighted(int64(max(readCount, 1))), seed: maphash.MakeSeed(),
 	}
+	r.source.Fetch = limitRecordFetch(r.source.Fetch)
 	progress := startProgress(console, "restore", false, func() int64 { return -1 })
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -3,6 +3,8 @@
 import { chunkBytes, decodeNode, findReference, formatCID, formatReference, InvalidBlockError, protobufCodec, rawCodec, saveTree } from "./deposit-tree.js";
 
 const uploadConcurrency = 4;
+// A gateway refuses a body that falls slowUploadMilliseconds behind its minimum rate.
+const slowUploadMilliseconds = 15_000;
 const maxReceiptKeyCount = 256, maxCheckKeyCount = 32;
 // A record counts towards a quota with at least minChargeBytes.
 const minChargeBytes = 256;
@@ -28,6 +30,9 @@ export class QuotaError extends Error {
 // Session has the token, the cancellation and the retry policy of one job.
 export class Session {
   #controller = new AbortController();
+  // While isLinkSlow, each upload waits for lastUpload, because concurrent bodies would all fall below the gateway's minimum rate.
+  #isLinkSlow = false;
+  #lastUpload = Promise.resolve();
 
   // A request is repeated for up to retrySeconds after temporary failures, each of which goes to onRetry.
   constructor({ token = "", retrySeconds = 0, onRetry = () => {} } = {}) {
@@ -38,10 +43,15 @@ export class Session {
 
   // sendRequest returns the content and the headers of a successful response.
   async sendRequest(method, path, body) {
-    const deadline = performance.now() + this.retrySeconds * 1000;
+    let deadline = performance.now() + this.retrySeconds * 1000;
     for (let backoffSeconds = 0.25; ; backoffSeconds = Math.min(2 * backoffSeconds, 5)) {
       try {
-        return await this.#sendOnce(method, path, body);
+        if (path !== "v1/records") return await this.#sendOnce(method, path, body);
+        const queuedAt = performance.now();
+        return await this.#scheduleUpload(() => {
+          deadline += performance.now() - queuedAt;
+          return this.#sendOnce(method, path, body);
+        });
       } catch (error) {
         const delayMilliseconds = 1000 * (error.retrySeconds + backoffSeconds * Math.random());
         const isRetryable = retryableStatuses.includes(error.status) && error.code !== "quota_exceeded";
@@ -50,6 +60,23 @@ export class Session {
         await new Promise(resolve => setTimeout(resolve, delayMilliseconds));
       }
     }
+  }
+
+  // #scheduleUpload calls send, which makes one attempt. Its duration counts whether it succeeds or fails.
+  #scheduleUpload(send) {
+    const isSequential = this.#isLinkSlow;
+    const upload = (isSequential ? this.#lastUpload : Promise.resolve()).then(async () => {
+      const startedAt = performance.now();
+      try {
+        const response = await send();
+        if (isSequential && performance.now() - startedAt < slowUploadMilliseconds / (2 * uploadConcurrency)) this.#isLinkSlow = false;
+        return response;
+      } finally {
+        if (performance.now() - startedAt >= slowUploadMilliseconds) this.#isLinkSlow = true;
+      }
+    });
+    this.#lastUpload = Promise.allSettled([this.#lastUpload, upload]).then(() => {});
+    return upload;
   }
 
   async #sendOnce(method, path, body) {
@@ -117,16 +144,14 @@ export class Deposit {
   async saveFile(session, reportProgress) {
     const chunkCount = Math.max(1, Math.ceil(this.file.size / chunkBytes));
     let nextIndex = 0;
-    const runWorker = async (_, workerIndex) => {
+    const runWorker = async () => {
       while (nextIndex < chunkCount) {
         const index = nextIndex++;
         if (this.#chunks[index]) continue;
         const content = await this.file.slice(index * chunkBytes, (index + 1) * chunkBytes).arrayBuffer();
-        const startedAt = performance.now(), key = await session.saveBlock(content);
+        const key = await session.saveBlock(content);
         this.#chunks[index] ??= { codec: rawCodec, key, totalBytes: content.byteLength, fileBytes: content.byteLength };
         reportProgress(this.#savedBytes += content.byteLength, this.file.size);
-        // On a slow link, concurrent bodies would each fall below the gateway's minimum rate.
-        if (workerIndex > 0 && performance.now() - startedAt > 15_000) return;
       }
     };
     reportProgress(this.#savedBytes, this.file.size);

@@ -1,0 +1,105 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/server/gateway"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
+)
+
+func TestCommandsStartWithFewConcurrentReads(t *testing.T) {
+	f := newFixture(t)
+	var records, files strings.Builder
+	isChunkPath := map[string]bool{}
+	for index := range DefaultRestoreParallelism {
+		chunk := fmt.Appendf(bytes.Repeat([]byte{'a'}, tree.ChunkBytes-2), "%2d", index)
+		content := bytes.Repeat(chunk, 2)
+		writeFile(fmt.Sprint("input/", index), string(content))
+		fmt.Fprintf(&records, "%s  %d\n", client.ComputeKey(chunk), index)
+		fmt.Fprintf(&files, "%s  %d\n", client.ComputeKey(content), index)
+		isChunkPath["/v1/records/"+client.ComputeKey(chunk).String()] = true
+	}
+	writeFile("records", records.String())
+	writeFile("files", files.String())
+	root, console := f.importPath(t, "input", ImportOptions{}), Console{Stdout: io.Discard, Stderr: io.Discard}
+	restore := func(path, source string) func(context.Context, *client.Client) error {
+		return func(ctx context.Context, c *client.Client) error {
+			return Restore(ctx, c, console, path, RestoreOptions{OutputDirectory: t.TempDir(), Parallelism: DefaultRestoreParallelism, CID: source})
+		}
+	}
+	for _, testCase := range []struct {
+		name          string
+		run           func(context.Context, *client.Client) error
+		expectedCount int64
+	}{
+		{"restore", restore("records", ""), minRecordFetchLimit},
+		{"restore --cid", restore("files", root), minFetchLimit},
+		{"export --car", func(ctx context.Context, c *client.Client) error { return ExportCAR(ctx, c, console, root, stdoutPath) }, minFetchLimit},
+	} {
+		// No read of a chunk is answered. The command ends 200 ms after it has reached its limit.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var readCount atomic.Int64
+		handler := gateway.New(gateway.Config{Node: f.node})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !isChunkPath[r.URL.Path] {
+				handler.ServeHTTP(w, r)
+				return
+			}
+			if readCount.Add(1) == testCase.expectedCount {
+				time.AfterFunc(200*time.Millisecond, cancel)
+			}
+			<-r.Context().Done()
+		}))
+		err := testCase.run(ctx, must(client.New(server.URL)))
+		cancel()
+		if server.Close(); readCount.Load() != testCase.expectedCount {
+			t.Errorf("%s started %d reads and returned %v, expected %d reads", testCase.name, readCount.Load(), err, testCase.expectedCount)
+		}
+	}
+}
+
+func TestConcurrentReadsOfRecordsFollowTheirDuration(t *testing.T) {
+	for transferDuration, expectedCount := range map[time.Duration]int{6 * time.Second: minRecordFetchLimit + 2, time.Millisecond: DefaultRestoreParallelism} {
+		synctest.Test(t, func(t *testing.T) {
+			var mutex sync.Mutex
+			var callers sync.WaitGroup
+			activeCount, peakCount, link := 0, 0, make(chan struct{}, 1)
+			addActive := func(count int) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				activeCount += count
+				peakCount = max(peakCount, activeCount)
+			}
+			fetch := limitRecordFetch(func(context.Context, client.Key) ([]byte, error) {
+				addActive(1)
+				defer addActive(-1)
+				link <- struct{}{}
+				time.Sleep(transferDuration)
+				<-link
+				return nil, nil
+			})
+			for range DefaultRestoreParallelism {
+				callers.Go(func() {
+					for range 5 {
+						must(fetch(t.Context(), client.Key{}))
+					}
+				})
+			}
+			if callers.Wait(); peakCount != expectedCount {
+				t.Errorf("at %v for each record, up to %d reads were in progress, expected %d", transferDuration, peakCount, expectedCount)
+			}
+		})
+	}
+}
