@@ -386,6 +386,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A NAT test left a moved router's old address reachable](bugs/nat-test-old-address-reachable.md)
 - [Newcomers evicted lease holders behind a partition](bugs/newcomers-evict-lease-holders.md)
 - [A cascade of evictions overtook the leases behind a partition](bugs/evictions-overtake-leases.md)
+- [Concurrent evictions left a ring with 6 active members](bugs/concurrent-evictions-leave-a-short-ring.md)
 - [An idle store kept an obsolete tombstone log](bugs/obsolete-stamps-stay-unreclaimed.md)
 - [One member kept an old address confirmed](bugs/old-address-confirmed-by-one-member.md)
 - [Old evictions raised a false loss alarm after replacements and joins](bugs/old-evictions-raise-a-false-alarm.md)

@@ -44,6 +44,12 @@ func init() {
 		{"a copied count omits the unaware members", detectByTest("rules/lease", "TestCopiedCountsExcludeALease"), []edit{
 			{"rules/lease/missed.go", " + MaxUnawareCount", ""},
 		}},
+		{"evictions with disjoint panels leave a short ring", detectByTest("protocol/membership", "TestEvictionsWithDisjointPanelsKeepARingFull"), []edit{
+			{"protocol/membership/eviction.go", "c.confirmFullRings(view, subject)", "true"},
+		}},
+		{"a step back counts silent members", detectByTest("protocol/membership", "TestStepBackBesideSilentMembersKeepsARingFull"), []edit{
+			{"protocol/membership/exit.go", "subject.Position() != n.position && ", ""},
+		}},
 		{"stolen key signs a disputed eviction", detectByTest("protocol/membership", "TestStolenKeySignsNoDisputedEviction"), []edit{
 			{"protocol/membership/signers.go", " && !r.directory.IsKeyStolen(key)", ""},
 		}},

@@ -10,7 +10,7 @@ func init() {
 		}},
 		{"concurrent steps back need no reservation either", detectByTest("testing/sim", "TestConcurrentStepsBackKeepSevenActiveMembers"), []edit{
 			{"rules/voting/stepback.go", "!member.IsCaughtUp && member.Position.Compare(self) < 0", "false"},
-			{"protocol/membership/exit.go", "view.ActiveCount > quorum.PanelSize+1", "view.ActiveCount > quorum.MaxMissing"},
+			{"protocol/membership/exit.go", "if !hasOnePanel(view) {", "if view.ActiveCount > quorum.MaxMissing {"},
 		}},
 		{"a leave ignores an announced exit", detectByTest("testing/sim", "TestUnannouncedStepBackPreventsALeave"), []edit{
 			{"protocol/membership/exit.go", "v.hasFullGroupsWithout(v.position)", "v.publisher.GetLocalState().Ring.HasFullGroups(v.position)"},

@@ -111,6 +111,10 @@ func (c *evictionCollector) collectEviction(position placement.Position) {
 		return
 	}
 	evicted := *subject
+	keepsRingsFull := subject.State != identity.StateActive || hasOnePanel(view) || c.confirmFullRings(view, subject)
+	if !keepsRingsFull {
+		return
+	}
 	if c.requestVotes(view, subject, true) != nil {
 		evicted.Evictions = c.requestVotes(view, subject, false)
 	}

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -31,11 +33,43 @@ func (v *evictionVoter) CancelLeaveReservation() {
 	delete(v.exits, v.position)
 }
 
-// ReserveStepBack reports whether the node's panel has reserved its exit. A network that is larger than a panel needs no reservation.
+// maxPingedCount is the number of members of each ring that confirmFullRings asks. With a third of the network silent, 7 of them still answer.
+const maxPingedCount = 2 * quorum.PanelSize
+
+// confirmFullRings applies lease.RingTally to the exit of subject, which is an eviction unless that is this node.
+func (n *nodeContext) confirmFullRings(view *View, subject *identity.Member) bool {
+	prefixes, fanout := subject.Certificate.RingPrefixes, n.client.NewFanout(transport.ClassControl, controlTimeout)
+	staying, pinged := lease.NewRingTally(prefixes, quorum.GroupSize), lease.NewRingTally(prefixes, maxPingedCount)
+	for _, member := range slices.Backward(view.Members) {
+		switch {
+		case staying.IsFull() || pinged.IsFull():
+		case member.State != identity.StateActive || member.Position() == subject.Position():
+		case member.Position() == n.position || subject.Position() != n.position && member.Position().Compare(subject.Position()) > 0:
+			staying.AddMember(member.Certificate.RingPrefixes)
+		case pinged.AddMember(member.Certificate.RingPrefixes):
+			fanout.Send(member, wire.MethodPing.NewRequest())
+		}
+	}
+	for !staying.IsFull() {
+		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
+		if !ok {
+			return false
+		}
+		if reply.GetStatus() == wire.StatusOK {
+			staying.AddMember(reply.Peer.Certificate.RingPrefixes)
+		}
+	}
+	return true
+}
+
+// hasOnePanel reports whether each panel of view has every other active member, so that reservations order all exits.
+func hasOnePanel(view *View) bool { return view.ActiveCount <= quorum.PanelSize+1 }
+
+// ReserveStepBack reports whether the node's panel has reserved its exit or, in a larger network, whether its rings stay full.
 func (v *evictionVoter) ReserveStepBack() bool {
 	view := v.publisher.GetLocalState().View
-	if view.ActiveCount > quorum.PanelSize+1 {
-		return true
+	if !hasOnePanel(view) {
+		return v.confirmFullRings(view, view.Self)
 	}
 	panel, fanout := view.ListPanel(v.position), v.client.NewFanout(transport.ClassControl, controlTimeout)
 	tally := lease.ExitTally{PanelSize: len(panel)}
