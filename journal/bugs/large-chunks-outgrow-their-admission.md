@@ -16,5 +16,5 @@
 - **Why each finishes.** A waiting response holds nothing, and needs at most 192 of 224 MiB. Each holder ends, or is closed as stalled, and new requests for trees leave its need free.
   A continued response widens only if that fits on top of its refused need, so it is not refused at the same block again unless others have grown.
 - **Rejected.** Only removing the timeout: in the test, responses then pause for 192 s, which proxies do not wait for. Taking turns among responses: each turn repeats a CAR file's walk from its start.
-- **Test.** `TestSteadyDownloadsReduceTheirReadAheadAndFinish`, `TestStartedResponseWaitsForMemoryAsLongAsItsClient`, `TestReducedReadAheadIsWithinItsReservationAndRecovers`. On real nodes, none of the four cases cuts off or delays a download.
+- **Test.** `TestSteadyDownloadsReduceTheirReadAheadAndFinish`, `TestStartedResponseWaitsForMemoryAsLongAsItsClient`, `TestReducedReadAheadIsWithinItsReservationAndRecovers`. On real nodes, none of the four cases cuts off a download, and the slowest takes 13 s longer than the fastest. With later chunks of 4 MiB, whose needs exceed the budget, all 32 finish, in 209 to 490 s.
 - **Cost.** While memory is short, a download takes one round trip for each block. If even the needs with 1 block exceed the budget, some responses pause until others end, and new requests for trees can get 429 for that long.
