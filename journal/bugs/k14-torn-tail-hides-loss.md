@@ -72,7 +72,9 @@ If the end cannot be written, as on a full btrfs, the catalog is flushed in its 
 | 1 | 801, 365, 337 | 739, 578, 665 |
 | 64 | 25.4, 21.2, 24.9 | 30.1, 25.5, 29.6 |
 
-A single upload waits for two fsyncs instead of one, and 64 writers lose 16% of their rate. A hard disk, and a disk at its limit of operations, were not measured. `sync_ends = false` restores the old behaviour. No format changes.
+On whole nodes, `bench upload --size 4KiB --clients 128` with 12 nodes on 3 saturated cores and that disk saved 3,134, 3,346 and 3,145 uploads/s without it, and 2,633, 2,988 and 2,642 with it, in alternating runs. The median rose from 35 to 38 ms to 40 to 45 ms.
+
+So a single upload waits for two fsyncs instead of one, and the peak rate falls by 11 to 17%. A hard disk, and a disk at its limit of operations, were not measured. `sync_ends = false` restores the old behaviour. No format changes.
 
 **Limit.** A device that drops both synced writes leaves the disk of an earlier time, which is a restore and no damage. Every start after a power loss is already treated as one.
 

@@ -9,6 +9,9 @@ import (
 
 // A small store stands for a large one, whose earlier removals of the same share have used the reserve.
 func TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs one task at a time, and takes a minute under the race detector")
+	}
 	const spareBytes = minCompactionBytes + 48<<10
 	for name, consumeSpace := range map[string]func(*fixture){
 		"filesystem": func(f *fixture) {
