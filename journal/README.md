@@ -604,6 +604,10 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Pruning collapsed beside busy loops](bugs/pruning-beside-busy-loops.md)
 - [A read waited behind dials to silent peers](bugs/reads-wait-for-hung-dials.md)
 - [A recovery ended the notarization of old receipts](bugs/recovery-ends-notarization.md)
+- [After two snapshots, a recovery did not see running members](bugs/recovery-misses-members-after-snapshots.md)
+- [`--gateway` did not complete a restored authority's statements](bugs/restored-authority-lacks-statements.md)
+- [An unused second certificate kept a recovered network at 503](bugs/unused-certificate-blocks-a-recovery.md)
+- [Two ways in which `revoke --admitted-by` did more than was meant](bugs/admitted-by-revokes-too-much.md)
 - [A registrar gave late starters the same gaps](bugs/registrar-forgets-late-starters.md)
 - [Small reads widened the read window](bugs/small-reads-widen-the-read-window.md)
 - [A starting node closed its connections to its neighbours](bugs/starting-node-evicts-neighbors.md)

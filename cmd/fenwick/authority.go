@@ -33,7 +33,22 @@ type authorityFlags struct{ directory, argumentFile string }
 // addAuthorityDirectoryFlag adds --authority-dir to command, and returns directory.
 func addAuthorityDirectoryFlag(command *cobra.Command, directory *string) *string {
 	command.Flags().StringVar(directory, "authority-dir", "authority", "directory of the authority's key, ledger and network file")
+	command.PersistentPreRunE = checkEmptyFlags
 	return directory
+}
+
+// checkEmptyFlags refuses an empty value, as from an unset shell variable, of the flags whose absence changes what the authority signs.
+func checkEmptyFlags(command *cobra.Command, _ []string) error {
+	for _, name := range []string{"authority-dir", "gateway", "file", "admitted-by", "except", "silent", "registrar-dir"} {
+		flag := command.Flags().Lookup(name)
+		if flag == nil || !flag.Changed {
+			continue
+		}
+		if list, isList := flag.Value.(interface{ GetSlice() []string }); flag.Value.String() == "" || isList && slices.Contains(list.GetSlice(), "") {
+			return fmt.Errorf("--%s is empty, expected a value", name)
+		}
+	}
+	return nil
 }
 
 func addAuthorityFlags(command *cobra.Command) *authorityFlags {
@@ -172,6 +187,9 @@ func newAdmitCommand() *cobra.Command {
 		if err := importMembers(command, issuer, members); err != nil {
 			return err
 		}
+		if err := gateway.importStatements(command.Context(), issuer); err != nil {
+			return err
+		}
 		admissions, err := issuer.Admit(command.Context(), applicants)
 		printWarnings(command, issuer.ListWarnings())
 		areAllFounders := true
@@ -226,7 +244,7 @@ func newRevokeCommand() *cobra.Command {
 		if importErr == nil {
 			importErr = errors.Join(importMembers(command, issuer, members), syncErr)
 		}
-		if importErr == nil && *isStolen { // A directory from a backup may lack a registrar's delegation.
+		if importErr == nil { // A directory from a backup may lack a registrar's delegation.
 			importErr = gateway.importStatements(command.Context(), issuer)
 		}
 		if errors.Is(importErr, client.ErrUnauthorized) && !*isForced {
@@ -247,6 +265,9 @@ func newRevokeCommand() *cobra.Command {
 			return gateway.probeMembers(command.Context(), positions)
 		})
 		statement, admitted, err := admittedBy.planRevocation(issuer)
+		if err == nil && !*isLost {
+			admitted, err = issuer.OmitFormerMembers(admitted)
+		}
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
 func TestRestoredAuthorityUndoesNoVoiding(t *testing.T) {
@@ -26,4 +27,28 @@ func TestRestoredAuthorityUndoesNoVoiding(t *testing.T) {
 	if actual := identity.NewStatementSet(statements).Find(identity.KindRegistrarRevocation, registrar); actual == nil || len(actual.Body) == 0 {
 		t.Errorf("the gateway has the revocation %+v, expected the voiding", actual)
 	}
+}
+
+func TestGatewayCompletesTheStatementsOfARestoredAuthority(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 7, "5m")
+	nodes, backups := cluster.listNodes(), []string{t.TempDir(), t.TempDir()}
+	for _, backup := range backups {
+		requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetAuthorityDirectory())))
+	}
+	notary, registrar, gateway := nodes[0].PublicKey, nodes[3].PublicKey.String(), nodes[1].Gateway
+	delegate := []string{"network", "delegate", "--authority-dir", cluster.GetAuthorityDirectory(), "--gateway", gateway}
+	runCommand(t, append(delegate, "--role", "registrar", registrar)...)
+	runCommand(t, append(delegate, "--role", "notary", "--revoke", notary.String())...)
+
+	runCommand(t, "admit", notary.String(), "--authority-dir", backups[0], "--gateway", gateway)
+	network, err := datadir.ReadNetwork(filepath.Join(backups[0], datadir.NetworkFile))
+	requireNoError(t, err)
+	if !identity.IsNotaryRevoked(network, notary) {
+		t.Error("after admit --gateway, the network file lacks the revocation of the notary")
+	}
+	revoke := []string{"revoke", "--admitted-by", registrar, "--authority-dir", backups[1], "--gateway", gateway}
+	requireFailure(t, "--except is empty", append(revoke, "--except", "")...)
+	requireFailure(t, "--registrar-dir is empty", append(revoke, "--registrar-dir", "")...)
+	runCommand(t, revoke...)
 }

@@ -48,6 +48,12 @@ func init() {
 		{"a starting node dials no departed member", detectByTest("testing/sim", "TestEarlierGenerationDialsMembersThatHaveLeft"), []edit{
 			{"protocol/membership/probe.go", "for p.probeAbsentAtStart(); ; {", "for {"},
 		}},
+		{"a recovery misses retired first records", detectByTest("testing/sim", "TestRecoveryFindsMembersThatJoinedAfterASnapshot"), []edit{
+			{"rules/lifecycle/table.go", "return !hasHeldLease &&", "return false && !hasHeldLease &&"},
+		}},
+		{"a revocation answers for every position of its key", inMembership("TestAnswerCoversEveryPositionOfItsKey"), []edit{
+			{"protocol/membership/recovery.go", "member.State != identity.StateRevoked && slices", "slices"},
+		}},
 		{"nobody dials an unanswered member", detectByTest("testing/sim", "TestRecoveryReachesMembersThatStartWithOldTables"), []edit{
 			{"protocol/membership/answerpoll.go", "p.runtime.Go(poll.runProbes)", ""},
 		}},

@@ -49,6 +49,8 @@ type Authority struct {
 	members []api.Member
 	// importedIssuers has the issuers of the arguments of ImportCertificates.
 	importedIssuers []identity.PublicKey
+	// duplicates has those arguments whose key the ledger has at the same position from another issuer.
+	duplicates []identity.Certificate
 	// loggedPositions is from AddLoggedMembers.
 	loggedPositions []placement.Position
 	// probe and survey are from SetProbe and SetSurvey, or nil.

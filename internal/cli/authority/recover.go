@@ -38,7 +38,7 @@ func (a *Authority) Recover(members []api.Member, reports []api.ProcessReport, o
 	}
 	plan, err = PlanRecovery(RecoveryInput{
 		RecoveryOptions: options, Network: a.network, Certificates: certificates,
-		Members: members, Reports: reports, LastSnapshot: last, Now: time.Now(),
+		Members: members, Reports: reports, Logged: a.loggedPositions, LastSnapshot: last, Now: time.Now(),
 	})
 	if err != nil {
 		return plan, nil, err

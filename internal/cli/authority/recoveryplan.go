@@ -38,6 +38,8 @@ type RecoveryInput struct {
 	// Members is a gateway's table, which supplies the addresses. Reports is from those that have answered the gateway.
 	Members []api.Member
 	Reports []api.ProcessReport
+	// Logged has the members of the notaries' network logs, which Certificates may lack.
+	Logged []placement.Position
 	// LastSnapshot starts with the header of the last snapshot in the authority's directory, or is empty.
 	LastSnapshot []byte
 	Now          time.Time
@@ -106,6 +108,8 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 			plan.Body.Founders = append(plan.Body.Founders, identity.SnapshotFounder{Record: unsigned, ProcessID: report.ProcessID})
 		}
 	}
+	plan.addLoggedMembers(&input, isGone)
+	plan.Body.SharedKeys = listSharedKeys(input.Certificates, plan.Silent)
 	if err := plan.checkFounderCounts(input.Network.GetRingCount()); err != nil {
 		return plan, err
 	}
@@ -118,6 +122,42 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 			ErrTooManySilent, len(plan.Silent)+len(plan.Unasked))
 	}
 	return plan, nil
+}
+
+// addLoggedMembers lists the logged members that the ledger lacks as silent.
+func (p *RecoveryPlan) addLoggedMembers(input *RecoveryInput, isGone map[placement.Position]bool) {
+	isMissing := make(map[placement.Position]bool, len(input.Logged))
+	for _, position := range input.Logged {
+		isMissing[position] = !isGone[position]
+	}
+	for index := range input.Certificates {
+		delete(isMissing, input.Certificates[index].Position)
+	}
+	for _, position := range input.Logged {
+		if isMissing[position] {
+			p.Body.Others, p.Silent, isMissing[position] = append(p.Body.Others, position), append(p.Silent, position), false
+		}
+	}
+}
+
+// listSharedKeys returns identity.SnapshotBody.SharedKeys for the positions in silent.
+func listSharedKeys(certificates []identity.Certificate, silent []placement.Position) (shared [][]placement.Position) {
+	isSilent, positionsByKey := make(map[placement.Position]bool, len(silent)), make(map[identity.PublicKey][]placement.Position, len(silent))
+	for _, position := range silent {
+		isSilent[position] = true
+	}
+	var sharedKeys []identity.PublicKey
+	for index := range certificates {
+		if key := certificates[index].PublicKey; isSilent[certificates[index].Position] {
+			if positionsByKey[key] = append(positionsByKey[key], certificates[index].Position); len(positionsByKey[key]) == 2 {
+				sharedKeys = append(sharedKeys, key)
+			}
+		}
+	}
+	for _, key := range sharedKeys {
+		shared = append(shared, positionsByKey[key])
+	}
+	return shared
 }
 
 // chooseGeneration returns the Unix time, or else one more than the highest generation that the authority is known to have signed.

@@ -96,22 +96,26 @@ func (a *Authority) ImportCertificates(certificates []identity.Certificate) erro
 	if err != nil {
 		return err
 	}
-	updated, isListed := a.ledger, map[placement.Position]bool{}
+	updated, listed := a.ledger, map[placement.Position]*identity.Certificate{}
 	updated.Certificates = slices.Clone(updated.Certificates)
-	for _, certificate := range known {
-		isListed[certificate.Position] = true
+	for index := range known {
+		listed[known[index].Position] = &known[index]
 	}
 	for _, certificate := range certificates {
 		if issuer := certificate.GetIssuer(a.network.Authority); !slices.Contains(a.importedIssuers, issuer) {
 			a.importedIssuers = append(a.importedIssuers, issuer)
 		}
-		if isListed[certificate.Position] {
+		if other := listed[certificate.Position]; other != nil {
+			if other.PublicKey == certificate.PublicKey && other.GetIssuer(a.network.Authority) != certificate.GetIssuer(a.network.Authority) &&
+				!slices.Contains(a.duplicates, certificate) {
+				a.duplicates = append(a.duplicates, certificate)
+			}
 			continue
 		}
 		if err := certificate.Verify(a.network.Authority); err != nil {
 			return err
 		}
-		updated.Certificates, isListed[certificate.Position] = append(updated.Certificates, certificate), true
+		updated.Certificates, listed[certificate.Position] = append(updated.Certificates, certificate), &certificate
 	}
 	return a.saveLedger(updated)
 }
@@ -127,6 +131,9 @@ func (a *Authority) checkLedger(members []api.Member, reports []api.ProcessRepor
 	knownCounts, unlistedCounts := map[identity.PublicKey]int64{}, map[identity.PublicKey]int64{}
 	for _, certificate := range certificates {
 		keys[certificate.Position] = certificate.PublicKey
+		knownCounts[certificate.GetIssuer(a.network.Authority)]++
+	}
+	for _, certificate := range a.duplicates {
 		knownCounts[certificate.GetIssuer(a.network.Authority)]++
 	}
 	for _, member := range members {

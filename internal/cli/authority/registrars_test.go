@@ -2,6 +2,7 @@ package authority
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,5 +38,17 @@ func TestRecoveryAccountsForInvitedMembers(t *testing.T) {
 	}
 	if err := authority.checkLedger(nil, nil); err != nil {
 		t.Errorf("with the ledger of the silent registrar, checkLedger returned %v", err)
+	}
+}
+
+func TestRegistrarRevocationOmitsFormerMembers(t *testing.T) {
+	authority, members, _ := openForRecovery(t)
+	running, evicted, left, retired := members[9].Position.String(), members[10].Position.String(), members[11].Position.String(), members[12].Position.String()
+	members[10].State, members[10].EvictedSecondsAgo, members[11].State = identity.StateDeparted, new(int64(1)), identity.StateDeparted
+	authority.members = members[:12]
+	authority.SetSnapshotCheck(func() (bool, error) { return true, nil })
+	actual, err := authority.OmitFormerMembers([]string{retired, running, left, evicted})
+	if expected := []string{running, evicted}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("OmitFormerMembers() = %v, %v, expected %v", actual, err, expected)
 	}
 }

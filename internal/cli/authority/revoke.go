@@ -244,39 +244,59 @@ func (a *Authority) ListRevokedTargets(targets []string) (positions []placement.
 // SetSnapshotCheck sets the function that tells Revoke whether the network has a membership snapshot, if its result depends on that.
 func (a *Authority) SetSnapshotCheck(hasSnapshot func() (bool, error)) { a.hasSnapshot = hasSnapshot }
 
-// checkFinishedLeaves returns an error if a pending one of revocations is for a member that has left or may be retired, and so would
-// never hand over. Only the operator may declare its disk lost, because the imported table may be from before a rejoin.
-func (a *Authority) checkFinishedLeaves(revocations []identity.Member) error {
+// selectFormerMembers returns those of positions, which are in hexadecimal, whose members have left or may be retired, and so would never hand over.
+// It returns none without an imported table, or after SetForced.
+func (a *Authority) selectFormerMembers(positions []string) (former []string, _ error) {
 	if a.isForced || a.members == nil {
-		return nil
+		return nil, nil
 	}
-	hasLeft := make(map[placement.Position]bool, len(a.members))
+	hasLeft := make(map[string]bool, len(a.members))
 	for _, member := range a.members {
-		hasLeft[member.Position] = member.State == identity.StateDeparted && member.EvictedSecondsAgo == nil
+		hasLeft[member.Position.String()] = member.State == identity.StateDeparted && member.EvictedSecondsAgo == nil
 	}
-	var left, unlisted []string
-	for index := range revocations {
-		revocation := &revocations[index]
-		switch isLeft, isListed := hasLeft[revocation.Position()]; {
-		case !revocation.IsPendingRevocation():
-		case isLeft:
-			left = append(left, revocation.Position().String())
-		case !isListed:
-			unlisted = append(unlisted, revocation.Position().String())
+	var unlisted []string
+	for _, position := range positions {
+		if isLeft, isListed := hasLeft[position]; isLeft {
+			former = append(former, position)
+		} else if !isListed {
+			unlisted = append(unlisted, position)
 		}
 	}
 	if len(unlisted) > 0 && a.hasSnapshot != nil {
 		hasSnapshot, err := a.hasSnapshot()
 		if err != nil {
-			return fmt.Errorf("the gateway does not list %d of the members, and the check for a membership snapshot failed: %w", len(unlisted), err)
+			return nil, fmt.Errorf("the gateway does not list %d of the members, and the check for a membership snapshot failed: %w", len(unlisted), err)
 		} else if hasSnapshot {
-			left = append(left, unlisted...)
+			former = append(former, unlisted...)
 		}
 	}
-	if len(left) == 0 {
-		return nil
+	return former, nil
+}
+
+// OmitFormerMembers removes those that have left or may be retired from targets, a result of PlanRegistrarRevocation. Their void certificates keep them out.
+func (a *Authority) OmitFormerMembers(targets []string) ([]string, error) {
+	former, err := a.selectFormerMembers(targets)
+	slices.Sort(former)
+	return slices.DeleteFunc(targets, func(target string) bool {
+		_, isFormer := slices.BinarySearch(former, target)
+		return isFormer
+	}), err
+}
+
+// checkFinishedLeaves returns an error if a pending one of revocations is for a former member.
+// Only the operator may declare its disk lost, because the imported table may be from before a rejoin.
+func (a *Authority) checkFinishedLeaves(revocations []identity.Member) error {
+	var pending []string
+	for index := range revocations {
+		if revocations[index].IsPendingRevocation() {
+			pending = append(pending, revocations[index].Position().String())
+		}
 	}
-	return fmt.Errorf("%d of the members have left or may be retired, so they would never hand over; revoke them with --accept-loss, "+
+	left, err := a.selectFormerMembers(pending)
+	if len(left) == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of the members have left or may be retired, so they would never hand over; revoke only them with --accept-loss, "+
 		"or pass --force if they may have rejoined: %s", len(left), strings.Join(left, " "))
 }
 

@@ -72,3 +72,30 @@ func TestForcedRecoveryFromAnOutdatedLedgerMayOmitMembers(t *testing.T) {
 		t.Errorf("Recover returned %v with MayOmitMembers = %t, expected true", err, plan.Body.MayOmitMembers)
 	}
 }
+
+func TestForcedRecoveryListsLoggedMembersAndSharedKeys(t *testing.T) {
+	authority, members, reports := openForRecovery(t)
+	logged, unused := placement.Position{1}, members[0].Certificate
+	unused.Position = placement.Position{2}
+	authority.ledger.Certificates = append(authority.ledger.Certificates, unused)
+	authority.AddLoggedMembers([]placement.Position{logged, members[1].Position, logged})
+	plan, _, err := authority.Recover(members, reports[1:], RecoveryOptions{IsForced: true})
+	requireSuccess(t, err)
+	if expected := []placement.Position{members[0].Position, unused.Position, logged}; !slices.Equal(plan.Body.Others, expected) || !slices.Equal(plan.Silent, expected) {
+		t.Errorf("the others are %v and the silent %v, expected %v", plan.Body.Others, plan.Silent, expected)
+	}
+	if len(plan.Body.SharedKeys) != 1 || !slices.Equal(plan.Body.SharedKeys[0], plan.Silent[:2]) {
+		t.Errorf("the shared keys are %v, expected %v", plan.Body.SharedKeys, plan.Silent[:2])
+	}
+}
+
+func TestRecoverCountsACertificateThatBothIssuersHaveSigned(t *testing.T) {
+	authority, members, reports := openForRecovery(t)
+	key := identity.DeriveKey(identity.Seed{})
+	authority.ledger.Certificates[1].PublicKey, members[1].PublicKey = key.Public(), key.Public()
+	registrar := identity.Issuer{Authority: authority.network.Authority, Key: key, Delegation: identity.Delegation{Role: identity.RoleRegistrar, PublicKey: key.Public()}.Sign(authority.key)}
+	duplicate := registrar.IssueCertificate(members[9].PublicKey, members[9].Position, members[9].Certificate.RingPrefixes, identity.TermFields{Serial: 1})
+	requireSuccess(t, authority.ImportCertificates([]identity.Certificate{duplicate}))
+	reports[1].AdmissionCount = 1
+	requireSuccess(t, authority.checkLedger(members, reports))
+}

@@ -51,6 +51,8 @@ type SnapshotBody struct {
 	Contacts []SnapshotContact `cbor:"5,keyasint,omitempty"`
 	// MayOmitMembers is false only if the authority has declared that its ledger is current. Nothing else can show that.
 	MayOmitMembers bool `cbor:"6,keyasint,omitempty"`
+	// SharedKeys has the positions among Others of each key with several certificates. Its node answers for all of them.
+	SharedKeys [][]placement.Position `cbor:"7,keyasint,omitempty"`
 }
 
 // SnapshotContact is a member to notify of the generation.

@@ -154,6 +154,10 @@ func (d *memberDirectory) setSnapshot(snapshot *identity.Snapshot) {
 		return isAnswer(d.table.FindMember(position), snapshot.Generation) || isAnswer(d.table.RevokedRecords[position], snapshot.Generation)
 	}
 	d.recovery, d.isFounder = newRecoveryProgress(snapshot, d.runtime.Now(), hasAnswered), map[placement.Position]bool{}
+	for _, position := range slices.Concat(snapshot.SharedKeys...) {
+		d.recovery.addMember(d.table.FindMember(position))
+		d.recovery.addMember(d.table.RevokedRecords[position])
+	}
 	d.recovery.applyLosses(d.features.GetSet())
 	for index := range snapshot.Founders {
 		d.isFounder[snapshot.Founders[index].Record.Position()] = true

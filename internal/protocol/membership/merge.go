@@ -164,8 +164,9 @@ func (m *recordMerger) selectSuperseding(members []identity.Member, replier *ide
 			}
 			continue
 		}
-		err := m.publisher.GetLocalState().CheckNotRetired(&member, known)
-		if err == nil {
+		localState := m.publisher.GetLocalState()
+		err := localState.CheckNotRetired(&member, known)
+		if err == nil || known == nil && lifecycle.MayKeepRetired(&member, localState.IsSelfCurrent()) {
 			err = cmp.Or(member.VerifyUpdate(m.network.Authority, known), m.checkReturn(&member, known), m.checkNotVoid(&member, known))
 		}
 		if err == nil && member.State != identity.StateRevoked { // The holder of a certificate can strip its ring prefixes.

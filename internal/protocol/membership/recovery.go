@@ -32,6 +32,7 @@ type recoveryProgress struct {
 	unansweredCount int
 	// unlistedState is that of the members which the snapshot may omit.
 	unlistedState  answerState
+	sharedKeys     [][]placement.Position
 	appliedLosses  []identity.StatementID
 	contacts       []identity.SnapshotContact
 	assumesStopped bool
@@ -43,7 +44,7 @@ type recoveryProgress struct {
 func newRecoveryProgress(snapshot *identity.Snapshot, now sched.Instant, hasAnswered func(placement.Position) bool) recoveryProgress {
 	p := recoveryProgress{
 		header: snapshot.SnapshotHeader, listed: snapshot.ListPositions(), assumesStopped: snapshot.AssumesStopped, enteredAt: now,
-		contacts: snapshot.Contacts,
+		contacts: snapshot.Contacts, sharedKeys: snapshot.SharedKeys,
 	}
 	p.states = make([]answerState, len(p.listed))
 	for index, position := range p.listed {
@@ -65,8 +66,21 @@ func isAnswer(member *identity.Member, generation identity.Generation) bool {
 
 // addMember must be called with every record that the table stores. It reports whether that ends the wait for its member.
 func (p *recoveryProgress) addMember(member *identity.Member) bool {
-	index, found := slices.BinarySearchFunc(p.listed, member.Position(), placement.Position.Compare)
-	return found && isAnswer(member, p.header.Generation) && p.setState(index, stateAnswered)
+	if len(p.listed) == 0 || !isAnswer(member, p.header.Generation) {
+		return false
+	}
+	answered, hasEndedWait := []placement.Position{member.Position()}, false
+	for _, positions := range p.sharedKeys {
+		if member.State != identity.StateRevoked && slices.Contains(positions, member.Position()) { // A revocation declares only one position lost.
+			answered = positions
+		}
+	}
+	for _, position := range answered {
+		if index, found := slices.BinarySearchFunc(p.listed, position, placement.Position.Compare); found && p.setState(index, stateAnswered) {
+			hasEndedWait = true
+		}
+	}
+	return hasEndedWait
 }
 
 // setState reports whether the member at index had stateUnanswered.

@@ -1,6 +1,9 @@
 package lifecycle
 
-import "github.com/fenwick-commons/fenwick/internal/core/quorum"
+import (
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+)
 
 // TableState is how far a node may rely on its member table.
 type TableState uint8
@@ -34,4 +37,11 @@ func (s TableState) AllowsLeases() bool { return s != TableLost }
 // A member without a lease may have been away while the network changed, but at most a third of a panel can have missed the first such change.
 func IsTableRecovered(hasLeasedSource bool, sourceCount, panelSize int) bool {
 	return hasLeasedSource || sourceCount >= quorum.OverOneThird(panelSize)
+}
+
+// MayKeepRetired reports whether a process stores member although snapshots have retired its tenure. That is the first record of a node
+// without a table, which is in no group and on no panel. If most tables are lost, nobody can tell that node its incarnation, and a recovery must find it.
+// After a lease, the process has a table in which the node finds its later record, or a confirmation of the retirement.
+func MayKeepRetired(member *identity.Member, hasHeldLease bool) bool {
+	return !hasHeldLease && member.GetState() == identity.StateJoining && len(member.Reach) == 0 && member.GetRelativeIncarnation() == 1
 }

@@ -89,3 +89,20 @@ func TestSilentLossEndsTheWaitAndExcludesNobody(t *testing.T) {
 		})
 	}
 }
+
+// Both snapshots omit the first record that a node signs without its table.
+func TestRecoveryFindsMembersThatJoinedAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
+		f.requireSnapshot()
+		f.joinAtOffsets(0, groupSize, defaultCapacityBytes)
+		saved := f.saveDenseRecords()[0]
+		f.requireSnapshot()
+		f.removeMemberTables(f.members)
+		f.restartAndSettle(f.members...)
+		snapshot := f.recoverWithLedger(f.members[0], f.members, authority.RecoveryOptions{})
+		f.require(len(snapshot.Others) == 0, "%d running members are no founders", len(snapshot.Others))
+		f.checkConvergence()
+		f.requireReads(f.members[0], saved.Key, 0, nil)
+	})
+}
