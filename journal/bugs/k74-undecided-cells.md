@@ -88,3 +88,12 @@ A node keeps one time for each cell, and an undecided comparison scans its table
 | Leavers | Only the members that stay have a baseline, and rule 1 needs 3 of those. A leaver would have to sign its verified ranges, 2 kB on 32 rings, for a case in which no comparison completes during a whole leave. |
 | Empty disks after two evictions, five replaced members, 5 lost `checkpoints` files, the displaced third checkpoint, two full members | 2 members have the evidence, and send what 2 liars do. The others would need it from outside the group, or a join would have to wait for a member without a timeout. |
 | An emptied group and a distant eviction | That member can have the last copy, and in the test it has. The alarm is true. |
+
+| Seeds that needed the authority | c80ea2a7 | With rule 4, covered leaves and that day's other fixes |
+| --- | --- | --- |
+| 2,000 fresh ones from 400001 | 34, and 401836 failed with a lasting alarm | 40 |
+| 150 aged ones from 300001 | 7 | 7 |
+
+The difference is within the noise of about 8. Earlier counts found the limit in nine of ten such fresh seeds, and no fix here touches it.
+
+**Not diagnosed.** Seed 400988 of `TestSeedsWithBatches`, in the build of `campaign.sh` near 3e86f902, kept an alarm with one destroyed and 3 crashed members. The fifth may be a displaced member that had crashed in the round before. Rule 4 counts the first start of a newcomer as a fault, which makes 5 there too.
