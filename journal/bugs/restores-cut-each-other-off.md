@@ -20,3 +20,9 @@
 | 1,500 × 100 kB, 50 ms round trip | 2.81 s | 2.84 s |
 
 The runs of one binary differ by up to a factor of 2 for the large files, which is more than these differences.
+
+## A test that depended on the scheduler
+
+Beside heavy load, `TestCommandsStartWithFewConcurrentReads` counted 14 reads instead of 12. It counted after it had cancelled the command. A cancellation reaches the files' contexts
+one by one, so a read that had ended let one of another file start. The test now runs in virtual time, and counts before the cancellation.
+Virtual time does not advance while a goroutine waits for a mutex, so the locks of `restore`'s paths are now semaphores.

@@ -48,27 +48,38 @@ func TestCommandsStartWithFewConcurrentReads(t *testing.T) {
 		{"restore --cid", restore("files", root), minFetchLimit},
 		{"export --car", func(ctx context.Context, c *client.Client) error { return ExportCAR(ctx, c, console, root, stdoutPath) }, minFetchLimit},
 	} {
-		// No read of a chunk is answered. The command ends 200 ms after it has reached its limit.
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		var readCount atomic.Int64
-		handler := gateway.New(gateway.Config{Node: f.node})
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if !isChunkPath[r.URL.Path] {
-				handler.ServeHTTP(w, r)
-				return
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			var readCount atomic.Int64
+			handler := gateway.New(gateway.Config{Node: f.node})
+			transport := transportFunc(func(r *http.Request) (*http.Response, error) {
+				if isChunkPath[r.URL.Path] { // No read of a chunk is answered.
+					readCount.Add(1)
+					<-r.Context().Done()
+					return nil, r.Context().Err()
+				}
+				recorder := httptest.NewRecorder()
+				handler.ServeHTTP(recorder, r)
+				return recorder.Result(), nil
+			})
+			result := make(chan error)
+			go func() {
+				result <- testCase.run(ctx, must(client.New("127.0.0.1", client.WithHTTPClient(&http.Client{Transport: transport}))))
+			}()
+			time.Sleep(time.Minute)
+			// A cancellation reaches the reads one by one, and each that ends lets another start, so the count precedes it.
+			actualCount := readCount.Load()
+			cancel()
+			if err := <-result; actualCount != testCase.expectedCount {
+				t.Errorf("%s started %d reads and returned %v, expected %d reads", testCase.name, actualCount, err, testCase.expectedCount)
 			}
-			if readCount.Add(1) == testCase.expectedCount {
-				time.AfterFunc(200*time.Millisecond, cancel)
-			}
-			<-r.Context().Done()
-		}))
-		err := testCase.run(ctx, must(client.New(server.URL)))
-		cancel()
-		if server.Close(); readCount.Load() != testCase.expectedCount {
-			t.Errorf("%s started %d reads and returned %v, expected %d reads", testCase.name, readCount.Load(), err, testCase.expectedCount)
-		}
+		})
 	}
 }
+
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
 func TestConcurrentReadsOfRecordsFollowTheirDuration(t *testing.T) {
 	for transferDuration, expectedCount := range map[time.Duration]int{6 * time.Second: minRecordFetchLimit + 2, time.Millisecond: DefaultRestoreParallelism} {

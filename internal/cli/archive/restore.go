@@ -48,9 +48,9 @@ type restorer struct {
 	imported *importedTree
 	// readSlots bounds the files that are compared, or read on their own.
 	readSlots *semaphore.Weighted
-	// pathMutexes, indexed by the hash of a path, make a repeated entry of a large file wait for it, instead of writing it again.
-	pathMutexes [1024]sync.Mutex
-	seed        maphash.Seed
+	// pathLocks, indexed by the hash of a path, make a repeated entry of a large file wait for it, instead of writing it again.
+	pathLocks [1024]*semaphore.Weighted
+	seed      maphash.Seed
 	// directories has the directories that exist.
 	directories sync.Map
 
@@ -78,6 +78,9 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	removeLeftovers := output.DeferRemovals()
 	r := &restorer{
 		source: newSource(gateway), output: output, imported: imported, readSlots: semaphore.NewWeighted(int64(max(readCount, 1))), seed: maphash.MakeSeed(),
+	}
+	for index := range r.pathLocks {
+		r.pathLocks[index] = semaphore.NewWeighted(1)
 	}
 	r.source.Fetch = limitRecordFetch(r.source.Fetch)
 	progress := startProgress(console, "restore", false, func() int64 { return -1 })
@@ -169,9 +172,11 @@ func (r *restorer) restoreSingleRecord(ctx context.Context, entry manifest.Entry
 		return err
 	}
 	defer r.readSlots.Release(1)
-	mutex := &r.pathMutexes[maphash.String(r.seed, path)%uint64(len(r.pathMutexes))]
-	mutex.Lock()
-	defer mutex.Unlock()
+	pathLock := r.pathLocks[maphash.String(r.seed, path)%uint64(len(r.pathLocks))]
+	if err := pathLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer pathLock.Release(1)
 	if err := r.checkExistingFile(path, entry.Key); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
