@@ -595,7 +595,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A pruner's crash left its last deletions unverified](bugs/crashed-pruner-leaves-groups-unverified.md)
 - [`TestFreedSpaceReturnsToFilesystem` failed now and then on btrfs](bugs/flaky-freed-space-on-btrfs.md)
 - [An invited node's network file trusted revoked notaries](bugs/invited-node-lacks-revocations.md)
-- [A loss behind a crashed group raised an alarm (partly open)](bugs/loss-behind-a-crashed-group.md)
+- [A loss behind a crashed group raises an alarm (open)](bugs/loss-behind-a-crashed-group.md)
+- [Restored founders hid an evicted successor](bugs/restored-founders-hide-a-successor.md)
 - [A kept answer hid the last copy of a record](bugs/kept-answers-hide-a-copy.md)
 - [Slow downloads of files with large chunks were cut off](bugs/large-chunks-outgrow-their-admission.md)
 - [A fork's head replaced a head that the notary had accepted](bugs/pending-head-replaced.md)

@@ -10,9 +10,8 @@ func init() {
 			{"rules/voting/verdict.go", "presence != PresenceMember && s.IsCovered(tenure)", "presence == PresenceEvicted && s.IsCovered(tenure)"},
 		}},
 		{"rule 3 disregards every name", namedEviction, []edit{{"rules/voting/outdatedname.go", "!slices.ContainsFunc(s.Sources, isOnlyNamed) ||", "!slices.ContainsFunc(s.Sources[:0], isOnlyNamed) ||"}}},
-		{"a covered activation excludes every copy", namedEviction, []edit{{"rules/voting/outdatedname.go", "func(Tenure) bool { return false }", "s.IsCovered"}}},
-		{"an eviction behind the founders counts", detectByTest("testing/sim", "TestLossBehindACrashedGroupOfFoundersRaisesNoAlarm"), []edit{
-			{"rules/voting/forgotten.go", " && !s.wasNeverInGroup(tenure.Position)", ""},
+		{"an eviction behind the founders does not count", detectByTest("testing/sim", "TestRestoredFoundersHideNoEvictedSuccessor"), []edit{
+			{"rules/voting/forgotten.go", "s.isForgotten(tenure) {", "s.isForgotten(tenure) && !s.isBehindGroupOf(s.listRadiusBounds(), tenure.Position) {"},
 		}},
 		{"6 members bound the radius", namedEviction, []edit{{"rules/voting/outdatedname.go", "nearerCount == quorum.GroupSize", "nearerCount == quorum.GroupSize-1"}}},
 	})

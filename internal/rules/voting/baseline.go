@@ -26,7 +26,7 @@ func (s *Survey) hasFewFaultsSinceBaseline(verdict *Verdict) bool {
 	if s.Baseline == nil || len(verdict.Evicted) >= quorum.Write || slices.ContainsFunc(verdict.Evicted, Tenure.IsMarker) {
 		return false
 	}
-	faulty, bounds := map[placement.Position]bool{}, s.listRadiusBounds(s.IsCovered)
+	faulty, bounds := map[placement.Position]bool{}, s.listRadiusBounds()
 	for _, tenure := range slices.Concat(verdict.Evicted, verdict.Gone) {
 		faulty[tenure.Position] = true
 	}

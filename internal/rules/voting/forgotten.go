@@ -11,7 +11,7 @@ func (s *Survey) appendForgottenEvictions(evicted []Tenure) []Tenure {
 	isExamined := map[Tenure]bool{}
 	for _, source := range s.Sources {
 		for _, tenure := range source.Report.Nearby.Evicted {
-			if !isExamined[tenure] && !slices.Contains(evicted, tenure) && s.isForgotten(tenure) && !s.wasNeverInGroup(tenure.Position) {
+			if !isExamined[tenure] && !slices.Contains(evicted, tenure) && s.isForgotten(tenure) {
 				evicted = append(evicted, tenure)
 			}
 			isExamined[tenure] = true

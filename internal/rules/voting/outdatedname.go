@@ -17,21 +17,14 @@ func (s *Survey) isDecidedByTables(evicted Tenure) bool {
 		return source.Report.FormerHolders.FindHolder(evicted.Position) != nil &&
 			!slices.ContainsFunc(source.Report.Nearby.Evicted, func(listed Tenure) bool { return listed.Position == evicted.Position })
 	}
-	return !slices.ContainsFunc(s.Sources, isOnlyNamed) || s.isBehindGroupOf(s.listRadiusBounds(s.IsCovered), evicted.Position)
+	return !slices.ContainsFunc(s.Sources, isOnlyNamed) || s.isBehindGroupOf(s.listRadiusBounds(), evicted.Position)
 }
 
-// wasNeverInGroup reports whether no source names the member at position, and it is behind quorum.GroupSize original founders.
-// Every table has those, so it has had no copy, even of a failed write.
-func (s *Survey) wasNeverInGroup(position placement.Position) bool {
-	isNamed := slices.ContainsFunc(s.Sources, func(source Source) bool { return source.Report.FormerHolders.FindHolder(position) != nil })
-	return !isNamed && s.isBehindGroupOf(s.listRadiusBounds(func(Tenure) bool { return false }), position)
-}
-
-// listRadiusBounds returns the original founders within the search radius, and the members there for whose activation isCovered is true.
+// listRadiusBounds returns the original founders within the search radius, and the members there whose activation a checkpoint covers.
 // The radius of a recovery or of an accepted loss is no evidence, and adds none.
-func (s *Survey) listRadiusBounds(isCovered func(Tenure) bool) (bounds []placement.Position) {
+func (s *Survey) listRadiusBounds() (bounds []placement.Position) {
 	for _, member := range s.DistantPresent {
-		if member.GetState() == identity.StateActive && (IsOriginalFounder(member) || isCovered(GetActivation(member))) {
+		if member.GetState() == identity.StateActive && (IsOriginalFounder(member) || s.IsCovered(GetActivation(member))) {
 			bounds = append(bounds, member.Position())
 		}
 	}

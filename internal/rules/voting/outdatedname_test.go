@@ -28,7 +28,7 @@ func TestNamedEvictionUnderRule3(t *testing.T) {
 		"behind 6 founders":             {6, 0, -1, false, OutcomeIncomplete},
 		"behind 6 covered activations":  {0, 6, -1, false, OutcomeIncomplete},
 		"behind 7 founders, but nearby": {7, 0, 0, false, OutcomeIncomplete},
-		"unnamed behind 7 founders":     {7, 0, 0, false, OutcomeComplete},
+		"unnamed behind 7 founders":     {7, 0, 0, false, OutcomeIncomplete},
 		"unnamed behind 7 others":       {0, 7, 0, false, OutcomeIncomplete},
 		"listed and not covered":        {0, 0, 1, false, OutcomeIncomplete},
 		"listed and covered":            {0, 0, 1, true, OutcomeComplete},

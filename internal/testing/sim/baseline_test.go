@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,27 +81,57 @@ func TestIntactReturnersHideNoRecordOfTheirSuccessors(t *testing.T) {
 	}
 }
 
-// The crashed group waits for the destroyed member until its eviction. It is behind 7 founders, so it has never had a copy.
-func TestLossBehindACrashedGroupOfFoundersRaisesNoAlarm(t *testing.T) {
+// restoreBesideStoppedSuccessor has the evictedCount nearest founders evicted by exclude, and saves a record on their first successor, which then stays stopped.
+// The other members start from snapshots that precede those evictions, so no table shows that the successor was in the group.
+func (f *guardFixture) restoreBesideStoppedSuccessor(evictedCount int, exclude func(founders []*member)) *trackedRecord {
+	tracked := f.createRecordInGroup()
+	nearest := f.listNearest(tracked.Key, f.members)
+	founders, others, successor := nearest[:evictedCount], nearest[evictedCount:], nearest[groupSize]
+	f.sleep(f.networkFile.DepartureTimeout())
+	snapshots := map[*member]*memfs.FS{}
+	for _, m := range others {
+		snapshots[m] = m.disk.fs.CloneDurable()
+	}
+	exclude(founders)
+	f.waitForEvictions(successor, founders)
+	f.sleep(settleDuration)
+	f.callThrough(successor, f.writeRecord, tracked)
+	f.sleep(time.Second)
+	f.require(tracked.savedAt != 0 && slices.Contains(f.listHolders(tracked.Key), successor), "%v has not saved the record", successor)
+	for _, m := range others {
+		f.stopNode(m, false)
+	}
+	for _, m := range others {
+		if m != successor {
+			f.restoreSnapshot(m, snapshots[m])
+			f.startNode(m)
+		}
+	}
+	return tracked
+}
+
+func TestRestoredFoundersHideNoEvictedSuccessor(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
-		unwritten, destroyed := f.createRecordInGroup().Key, f.nearest[groupSize+4]
-		f.destroyMember(destroyed)
-		f.crashAndRestart(f.nearest[:writeQuorum])
-		f.waitForEvictions(f.getFarthest(), []*member{destroyed})
-		f.sleep(2 * f.networkFile.DepartureTimeout())
-		f.requireRead("after the eviction", f.getFarthest(), unwritten, api.ErrNotFound)
-		f.expectLossAlarm("after the eviction", time.Second, false)
+		var stopped []*member
+		tracked := f.restoreBesideStoppedSuccessor(3, func(founders []*member) {
+			stopped = founders
+			for _, m := range founders {
+				f.stopNode(m, false)
+			}
+		})
+		for _, m := range stopped {
+			f.startNode(m)
+		}
+		f.requireUnavailable(tracked)
 	})
 }
 
 // See journal/bugs/loss-behind-a-crashed-group.md.
-func TestKnownBugLossBehindACrashedGroupOfNewcomers(t *testing.T) {
+func TestKnownBugLossBehindACrashedGroup(t *testing.T) {
 	t.Parallel()
 	runKnownBug(t, "loss-behind-a-crashed-group", 24, func(f *guardFixture) error {
-		f.joinAtKey()
-		f.sleep(4 * f.networkFile.DepartureTimeout())
-		destroyed := f.nearest[groupSize]
+		destroyed := f.nearest[groupSize+4]
 		f.destroyMember(destroyed)
 		f.crashAndRestart(f.nearest[:writeQuorum])
 		return f.describeUndecidedRead(destroyed)
