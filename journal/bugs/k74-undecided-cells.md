@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | Restart (84%) | `TestKnownBugRestartWithOneMemberMissing` | No: `TestRestartsAreIndistinguishableFromRollbacks`. |
 | Leave (12%) | `TestKnownBugLeaversBesideADestroyedMember` | Not with today's departure record, which is the same after the loss of a disk. A signed statement of the verified ranges might give one. It was not built. |
-| Are evicted and return (4%) | `TestReturnersBesideADestroyedMemberRaiseNoAlarm` | Yes, [if their processes kept running](#returners-that-kept-running). |
+| Are evicted and return (4%) | `TestKnownBugReturnersBesideADestroyedMember` | One was [built and undone](#returners-that-kept-running). |
 | Are one more destroyed member and 3 empty disks, within about 2 s of the evictions | `TestKnownBugEmptyDisksJustAfterTwoEvictions` | Not while successors may lie. |
 
 ## The histories that a node cannot tell apart
@@ -64,7 +64,9 @@ It does not cover a SIGKILL on a machine that keeps running, which the journal o
 
 ## Returners that kept running
 
-**Fix.** Rule 4 counts the faults since the asker's baseline, from its member table and from the time for which each source has lost no record. It uses no list of former holders, so a returner does not have to stand for unnamed successors.
+**Undone.** 09c8511f added the rule 4 that this section describes. It [gave 404 for a saved record](restored-founders-hide-a-successor.md#rule-4), because its argument needs tables that have every eviction since the baseline.
+
+**The attempt.** Rule 4 counts the faults since the asker's baseline, from its member table and from the time for which each source has lost no record. It uses no list of former holders, so a returner does not have to stand for unnamed successors.
 
 **Safety.** The asker has every record that was saved before its baseline, or has pruned it on 6 proofs since. So a record that it lacks has had 5 holders since then, all within the search radius. Every present member there is a source.
 A holder that does not list the record has pruned it, which leaves 6 later holders, or has lost it or restarted, which its answer says, or has departed, which the asker's current table shows. Fewer than 5 of those leave one holder.
@@ -79,9 +81,9 @@ A holder that does not list the record has pruned it, which leaves 6 later holde
 **Cost.** The rule compares durations on two machines. It allows for rates that differ by 1/512, which is new in the fault model. With 1/16 the test failed, because its members start 0.1 s before their baseline.
 A node keeps one time for each cell, and an undecided comparison scans its table. Returners that have crashed are still the limit above, and a source of an earlier release counts as restarted.
 
-**Tests.** Also `TestRestoredReturnersHideNoRecord`, `TestFaultsSinceTheBaseline`, `TestBaselineNeedsSupportAndAnIntactDisk`, and five mutations.
+**Tests.** A later attempt must also pass `TestRestoredReturnersHideNoRecord` and `TestIntactReturnersHideNoEvictedSuccessor`.
 
-## What the baseline does not decide
+## What the baseline did not decide
 
 | Case | Why |
 | --- | --- |
@@ -96,4 +98,4 @@ A node keeps one time for each cell, and an undecided comparison scans its table
 
 The difference is within the noise of about 8. Earlier counts found the limit in nine of ten such fresh seeds, and no fix here touches it.
 
-**Not diagnosed.** Seed 400988 of `TestSeedsWithBatches`, in the build of `campaign.sh` near 3e86f902, kept an alarm with one destroyed and 3 crashed members. The fifth may be a displaced member that had crashed in the round before. Rule 4 counts the first start of a newcomer as a fault, which makes 5 there too.
+**Not diagnosed.** Seed 400988 of `TestSeedsWithBatches`, in the build of `campaign.sh` near 3e86f902, kept an alarm with one destroyed and 3 crashed members. The fifth may be a displaced member that had crashed in the round before. Rule 4 counted the first start of a newcomer as a fault, which made 5 there too.

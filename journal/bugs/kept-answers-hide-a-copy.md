@@ -30,7 +30,7 @@ Each answer says for how long its member has lost no record. An earlier answer c
 | Has left, or was declared lost | The earlier comparison keeps the members within its radius, and none of its answers counts once one of those is gone. |
 | Was beyond that radius | No answer counts if the radius has grown. |
 
-An answer expires after a departure timeout. An earlier release reports a duration of zero, so nothing is kept beside it. The duration is shortened by 1/512 for the drift of clocks.
+An answer expires after a departure timeout. An earlier release reports a duration of zero, so nothing is kept beside it. The duration is shortened by 1/16 for the drift of clocks.
 
 **Cost.** A summary answer has one more field, of up to 9 bytes. A restart of any source still discards the earlier answers.
 

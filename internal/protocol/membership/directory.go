@@ -63,18 +63,6 @@ func (d *memberDirectory) GetRecordAge(position placement.Position) time.Duratio
 	return 0
 }
 
-// ListDeparturesSince returns the members that are not present, and whose records the table may have stored from since on. It scans the table.
-func (d *memberDirectory) ListDeparturesSince(since sched.Instant) (positions []placement.Position) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	for _, member := range d.table.Members {
-		if !member.IsPresent() && d.table.FindEntry(member.Position()).LastHeardAt >= since {
-			positions = append(positions, member.Position())
-		}
-	}
-	return positions
-}
-
 func (d *memberDirectory) listEntries(buckets []uint8) []*membertable.Entry {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()

@@ -26,7 +26,7 @@ type LocalState struct {
 	SupportExpiry sched.Instant
 	// Ledger has the voting state of each key.
 	Ledger voting.Ledger
-	// IntactSince is the time of the start, or of the latest Ledger.DistrustDisk for another reason than the node's eviction.
+	// IntactSince is the time of the start, or of the latest Ledger.DistrustDisk.
 	IntactSince sched.Instant
 	// Unconfirmed is the keys that the node has taken over, and whose old groups may not know that yet. It gives no receipt there.
 	Unconfirmed record.RangeSet

@@ -238,11 +238,8 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 		case member.Position() == m.position:
 			// The node was evicted or has an old disk. Neither its lease nor its comparisons apply to the adopted record.
 			m.leases.holder.NoteAdoptedRecord(previous, member)
-			intactSince := m.publisher.GetLocalState().IntactSince
 			m.own.repairSelf()
-			if m.leases.dropLease(); lifecycle.IsEvictionOf(previous, member) {
-				m.publisher.updateLocalState(func(localState *LocalState) { localState.IntactSince = intactSince })
-			}
+			m.leases.dropLease()
 		case from == originLocal:
 			m.gossip.announce(member)
 		case from == originPushed || from == originPulled && len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.

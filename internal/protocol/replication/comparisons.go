@@ -28,7 +28,6 @@ type comparisonService struct {
 	slots       transferSlots
 	stalls      stallTracker
 	attempts    attemptTable
-	baselines   baselineTable
 	agreements  agreementTable
 	differences differenceSet
 	// repairSignal wakes the repair task, and pauseSignal the periodic check.

@@ -58,7 +58,6 @@ func (s *maintainer) runMaintenance() {
 		}
 		refused = s.compareRefusedWrites(refused)
 		s.checkCatchUp(&catchUp)
-		s.comparisons.baselines.noteSupport(s.Membership.GetLocalState(), s.Runtime.Now())
 		if isReplacing.Load() {
 			continue
 		}

@@ -398,13 +398,8 @@ func (c *comparison) buildSurvey() *voting.Survey {
 		}
 		sources = append(sources, source)
 	}
-	var baseline *voting.Baseline
-	if c.hasAskedNearby && len(c.answers) == len(c.asked) {
-		baseline = c.findBaseline()
-	}
 	return &voting.Survey{
-		Baseline: baseline,
-		Keys:     c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
+		Keys: c.cell.Range, Group: c.cell.Group, Sources: sources, Checkpoints: c.listCheckpoints(),
 		FindPresence:    s.newPresenceFinder(c.cell.Range),
 		IsNearer:        s.Membership.IsNearer,
 		IsNearbyCovered: c.hasAskedNearby && len(answers) == len(c.asked) && !hasUnreadableCopy,
@@ -461,9 +456,7 @@ func (c *comparison) applyVerdict(verdict voting.Verdict) voting.Outcome {
 	if finished.LacksOnlySpace {
 		adopted = voting.SelectRecoverable(adopted, s.newPresenceFinder(keys))
 	}
-	if s.Membership.ApplyComparison(finished, adopted); finished.Outcome == voting.OutcomeComplete {
-		c.noteBaseline()
-	}
+	s.Membership.ApplyComparison(finished, adopted)
 	c.updateAlarms(verdict, isUndecided)
 	return finished.Outcome
 }

@@ -192,7 +192,6 @@ func (r *repairScheduler) runPass(localState *membership.LocalState, now sched.I
 		s.alarms.clearCellAlarm(alarmFull, outside)
 		s.shortage.removeObsolete(localState.Retained, now)
 		s.attempts.removeOutside(localState.Retained)
-		s.baselines.remove(outside)
 	}
 	hinted := s.takeHintedKeys()
 	if len(hinted) > 0 {

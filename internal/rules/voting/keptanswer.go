@@ -8,8 +8,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
-// maxClockDriftDivisor bounds the share by which the monotonic clock of a source may be faster than the asker's. NTP adjusts each by up to 1/2000.
-const maxClockDriftDivisor = 512
+// maxClockDriftDivisor bounds the share by which the monotonic clock of a source may be faster than the asker's.
+const maxClockDriftDivisor = 16
 
 // ComputeIntactSince returns the time, on the asker's clock, from which a source has lost no record. Its answer has intactDuration, and arrived at receivedAt.
 func ComputeIntactSince(receivedAt sched.Instant, intactDuration time.Duration) sched.Instant {

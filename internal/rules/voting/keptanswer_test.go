@@ -20,7 +20,7 @@ func TestEarlierAnswerCountsOnlyWithoutALoss(t *testing.T) {
 		"a member is evicted":        {func(s *CombinedSurvey) { s.FindPresence = func(Tenure) Presence { return PresenceEvicted } }, true},
 		"a member is gone":           {func(s *CombinedSurvey) { s.FindPresence = func(Tenure) Presence { return PresenceGone } }, false},
 		"a later loss":               {func(s *CombinedSurvey) { s.IntactSince = ComputeIntactSince(now, time.Second) }, false},
-		"a source with a fast clock": {func(s *CombinedSurvey) { s.IntactSince = ComputeIntactSince(now, 60100*time.Millisecond) }, false},
+		"a source with a fast clock": {func(s *CombinedSurvey) { s.IntactSince = ComputeIntactSince(now, 61*time.Second) }, false},
 		"an earlier release":         {func(s *CombinedSurvey) { s.IntactSince = ComputeIntactSince(now, 0) }, false},
 		"a wider radius":             {func(s *CombinedSurvey) { s.Asked = append(s.Asked, placement.Position{3}) }, false},
 		"an expired answer":          {func(s *CombinedSurvey) { s.MaxAge = time.Minute }, false},

@@ -56,8 +56,6 @@ type Survey struct {
 	// Marker is that of the asker's table, or zero.
 	Marker      Tenure
 	Checkpoints Checkpoints
-	// Baseline is nil if the asker has none, lacks a listed record, or uses an earlier answer.
-	Baseline *Baseline
 }
 
 func (s *Survey) findSource(position placement.Position) *Source {
@@ -158,8 +156,7 @@ func (s *Survey) Evaluate() (verdict Verdict) {
 		verdict.Evicted = slices.DeleteFunc(verdict.Evicted, s.isDecidedByTables)
 		verdict.Silent, verdict.Evicted = s.appendSilentReturners(verdict.Silent), s.appendDistantEvictions(s.appendForgottenEvictions(verdict.Evicted))
 		verdict.Unreadable = s.listUnreadableSources()
-		counts.isEveryDiskListed = !s.hasOmittedEvictions() && len(verdict.Unreadable)+len(verdict.Silent) == 0 &&
-			(len(verdict.Evicted) == 0 || s.hasFewFaultsSinceBaseline(&verdict))
+		counts.isEveryDiskListed = !s.hasOmittedEvictions() && len(verdict.Unreadable)+len(verdict.Silent)+len(verdict.Evicted) == 0
 		// A displaced member keeps its surplus while the group is full, however far from the cell further joins put it.
 		// No history rules that out, because it may be from a snapshot that was taken before that member joined.
 		if counts.isEveryDiskListed && s.HasUnaskedDistant {
@@ -190,7 +187,7 @@ func (t tally) decide() Outcome {
 		return OutcomeComplete
 	case !t.hasFaultyQuorum: // One of the record's holders is a source with an intact disk.
 		return OutcomeComplete
-	case t.isEveryDiskListed: // No other disk can have the only copies of the record.
+	case t.isEveryDiskListed: // No other disk can have the record.
 		return OutcomeComplete
 	case t.silentCount <= quorum.MaxMissing:
 		return OutcomeIncomplete

@@ -103,6 +103,18 @@ func TestKnownBugLostCheckpointsAfterAnOldEviction(t *testing.T) {
 	})
 }
 
+// No disk has lost anything but the destroyed one, and no process has restarted.
+func TestKnownBugReturnersBesideADestroyedMember(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "K74", 24, func(f *guardFixture) error {
+		f.destroyMember(f.nearest[0])
+		f.isolateMembers(f.nearest[1:writeQuorum])
+		f.waitForEvictions(f.getFarthest(), f.nearest[:writeQuorum])
+		f.removeFilters()
+		return f.describeUndecidedRead(f.nearest[0])
+	})
+}
+
 // The leavers have intact disks and prune with proofs, but depart before a comparison has completed.
 func TestKnownBugLeaversBesideADestroyedMember(t *testing.T) {
 	t.Parallel()

@@ -8,19 +8,8 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
-
-// No disk has lost anything but the destroyed one, and no process has restarted.
-func TestReturnersBesideADestroyedMemberRaiseNoAlarm(t *testing.T) {
-	t.Parallel()
-	runGuardTest(t, "script", 24, func(f *guardFixture) {
-		f.destroyMember(f.nearest[0])
-		f.isolateMembers(f.nearest[1:writeQuorum])
-		f.waitForEvictions(f.getFarthest(), f.nearest[:writeQuorum])
-		f.removeFilters()
-		f.requireDecidedRead(f.nearest[0])
-	})
-}
 
 // requireUnavailable requires that tracked, which only stopped members have, stays unavailable.
 func (f *guardFixture) requireUnavailable(tracked *trackedRecord) {
@@ -30,7 +19,7 @@ func (f *guardFixture) requireUnavailable(tracked *trackedRecord) {
 	}
 }
 
-// The 2 members that missed the write have a baseline. The returners have lost the record since, and their fifth holder stays away.
+// The 2 members that missed the write keep running. The returners have lost the record since, and their fifth holder stays away.
 func TestRestoredReturnersHideNoRecord(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
@@ -81,42 +70,40 @@ func TestIntactReturnersHideNoRecordOfTheirSuccessors(t *testing.T) {
 	}
 }
 
-// restoreBesideStoppedSuccessor has the evictedCount nearest founders evicted by exclude, and saves a record on their first successor, which then stays stopped.
-// The other members start from snapshots that precede those evictions, so no table shows that the successor was in the group.
-func (f *guardFixture) restoreBesideStoppedSuccessor(evictedCount int, exclude func(founders []*member)) *trackedRecord {
-	tracked := f.createRecordInGroup()
-	nearest := f.listNearest(tracked.Key, f.members)
-	founders, others, successor := nearest[:evictedCount], nearest[evictedCount:], nearest[groupSize]
-	f.sleep(f.networkFile.DepartureTimeout())
+// restoreBesideStoppedHolder has the members in evicted evicted after exclude, and saves tracked on holder, which then stays stopped.
+// The members in restored start from snapshots that precede those evictions, so no table shows that holder was in the group.
+func (f *guardFixture) restoreBesideStoppedHolder(tracked *trackedRecord, holder *member, evicted, restored []*member, exclude func()) {
+	f.sleep(settleDuration)
 	snapshots := map[*member]*memfs.FS{}
-	for _, m := range others {
+	for _, m := range restored {
 		snapshots[m] = m.disk.fs.CloneDurable()
 	}
-	exclude(founders)
-	f.waitForEvictions(successor, founders)
+	exclude()
+	f.waitForEvictions(holder, evicted)
 	f.sleep(settleDuration)
-	f.callThrough(successor, f.writeRecord, tracked)
+	f.callThrough(holder, f.writeRecord, tracked)
 	f.sleep(time.Second)
-	f.require(tracked.savedAt != 0 && slices.Contains(f.listHolders(tracked.Key), successor), "%v has not saved the record", successor)
-	for _, m := range others {
+	f.require(tracked.savedAt != 0 && slices.Contains(f.listHolders(tracked.Key), holder), "%v has not saved the record", holder)
+	for _, m := range restored {
 		f.stopNode(m, false)
 	}
-	for _, m := range others {
-		if m != successor {
+	for _, m := range restored {
+		if m != holder {
 			f.restoreSnapshot(m, snapshots[m])
 			f.startNode(m)
 		}
 	}
-	return tracked
 }
 
 func TestRestoredFoundersHideNoEvictedSuccessor(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", 24, func(f *guardFixture) {
-		var stopped []*member
-		tracked := f.restoreBesideStoppedSuccessor(3, func(founders []*member) {
-			stopped = founders
-			for _, m := range founders {
+		tracked := f.createRecordInGroup()
+		nearest := f.listNearest(tracked.Key, f.members)
+		stopped := nearest[:3]
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.restoreBesideStoppedHolder(tracked, nearest[groupSize], stopped, nearest[len(stopped):], func() {
+			for _, m := range stopped {
 				f.stopNode(m, false)
 			}
 		})
@@ -125,6 +112,49 @@ func TestRestoredFoundersHideNoEvictedSuccessor(t *testing.T) {
 		}
 		f.requireUnavailable(tracked)
 	})
+}
+
+// The snapshots have the evictions of 5 returners, but not those of the next 4 members. All 9 were cut off, and have kept running.
+func TestIntactReturnersHideNoEvictedSuccessor(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", 32, func(f *guardFixture) {
+		tracked := f.createRecordInGroup()
+		nearest := f.listNearest(tracked.Key, f.members)
+		returners, isolated, holder := nearest[:writeQuorum], nearest[:writeQuorum+4], nearest[writeQuorum+groupSize]
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.isolateMembers(returners)
+		f.waitForEvictions(holder, returners)
+		f.restoreBesideStoppedHolder(tracked, holder, isolated, nearest[len(isolated):], func() { f.isolateMembers(isolated) })
+		f.removeFilters()
+		f.requireUnavailable(tracked)
+	})
+}
+
+// See journal/bugs/cut-off-members-miss-their-evictions.md.
+func TestKnownBugCutOffMembersMissTheirEvictions(t *testing.T) {
+	t.Parallel()
+	isReading := false
+	result := runScript(1, Options{}, func(s *simulation) {
+		f := newGuardFixture(s, 24)
+		tracked := f.createRecordInGroup()
+		nearest := f.listNearest(tracked.Key, f.members)
+		isolated := nearest[:3]
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.restoreBesideStoppedHolder(tracked, nearest[groupSize], isolated, nearest[len(isolated):], func() { f.isolateMembers(isolated) })
+		f.removeFilters()
+		isReading = true
+		for range 6 {
+			f.sleep(f.networkFile.DepartureTimeout())
+			f.callThrough(f.getFarthest(), f.readRecord, tracked)
+		}
+	})
+	var symptom error
+	if violation := result.Violation; violation != nil && (!isReading || violation.Check != CheckCatchUp && violation.Check != CheckNotFound) {
+		t.Fatal(violation)
+	} else if violation != nil {
+		symptom = violation
+	}
+	knownbug.Expect(t, "cut-off-members-miss-their-evictions", symptom)
 }
 
 // See journal/bugs/loss-behind-a-crashed-group.md.
