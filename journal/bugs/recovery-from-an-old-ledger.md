@@ -21,3 +21,10 @@ That ends with `network accept-loss --unlisted`, or never starts with `network r
 
 - **Cost.** One more flag or command in every recovery. Nodes of aa26e3ce ignore the key, and 5 of them in a group answer 404 as before. A false declaration still gives 404 until the holders start.
 - **Tests.** `TestRecoveryFromAnOldLedgerWaitsForUnlistedHolders`, which fails with its mutation, and `TestForcedRecoveryFromAnOutdatedLedgerMayOmitMembers`.
+
+## Beside nodes of aa26e3ce
+
+- **Found by** a model that did not write the fix, on real processes. With 5 old nodes in a group, all 32 records of the unlisted holders got 404 through an upgraded gateway, although the command had promised 503. Those nodes ignore `MayOmitMembers`.
+- **Fix.** A member's probe reply says whether it waits for unlisted members, and `network recover` refuses while 5 do not, unless the ledger is declared current. An old gateway relays no such reply, so it is refused too.
+- **Limits.** The command cannot see old nodes that start later. With up to 4 old nodes, missing keys keep their 503 until those are upgraded if `silent.txt` has a position without a certificate, because only a revocation ends their wait.
+- **Test.** `TestRecoverRefusesAQuorumThatTakesTheLedgerForComplete`.

@@ -36,6 +36,9 @@ func init() {
 		{"a restored key is replaced", detectByTest("server/datadir", "TestCreateReplacesOnlyAnInterruptedCreation/restored over a creation"), []edit{
 			{"server/datadir/unfinished.go", "IsFor(key); !isNew {", "IsFor(key); !isNew && false {"},
 		}},
+		{"a recovery trusts members that ignore unlisted ones", detectByTest(authority, "TestRecoverRefusesAQuorumThatTakesTheLedgerForComplete"), []edit{
+			{"cli/authority/recoveryplan.go", "case outdatedCount >= quorum.Write &&", "case outdatedCount > quorum.Write &&"},
+		}},
 		{"a revoked member that was not asked is silent", detectByTest(authority, "TestRevokedMemberThatWasNotAskedIsNotSilent"), []edit{
 			{"cli/authority/recoveryplan.go", "case !isRunning && isHandingOver[position]:", "case false:"},
 		}},

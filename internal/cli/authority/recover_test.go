@@ -25,7 +25,7 @@ func openForRecovery(t *testing.T) (authority *Authority, members []api.Member, 
 	t.Cleanup(func() { _ = authority.Close() })
 	for _, certificate := range authority.ledger.Certificates {
 		members = append(members, api.Member{Position: certificate.Position, PublicKey: certificate.PublicKey, Certificate: certificate, State: identity.StateJoining})
-		reports = append(reports, api.ProcessReport{Position: certificate.Position, ProcessID: 1, MayFound: true})
+		reports = append(reports, api.ProcessReport{Position: certificate.Position, ProcessID: 1, MayFound: true, WaitsForUnlisted: true})
 	}
 	return authority, members, reports
 }
@@ -64,6 +64,27 @@ func TestRecoverRefusals(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRecoverRefusesAQuorumThatTakesTheLedgerForComplete(t *testing.T) {
+	for _, testCase := range []struct {
+		outdatedCount int
+		options       RecoveryOptions
+		expected      error
+	}{
+		{4, RecoveryOptions{}, nil},
+		{5, RecoveryOptions{}, ErrOutdatedNodes},
+		{5, RecoveryOptions{IsForced: true}, ErrOutdatedNodes},
+		{13, RecoveryOptions{AssumesCurrentLedger: true}, nil},
+	} {
+		authority, members, reports := openForRecovery(t)
+		for index := range testCase.outdatedCount {
+			reports[index].WaitsForUnlisted = false
+		}
+		if _, _, err := authority.Recover(members, reports, testCase.options); !errors.Is(err, testCase.expected) {
+			t.Errorf("with %d outdated members and %+v, Recover returned %v, expected %v", testCase.outdatedCount, testCase.options, err, testCase.expected)
+		}
 	}
 }
 

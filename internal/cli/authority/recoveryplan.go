@@ -17,6 +17,7 @@ var (
 	ErrTooManySilent  = errors.New("the silent members could be running a network of their own")
 	ErrLeasesHeld     = errors.New("the network is running")
 	ErrOutdatedLedger = errors.New("the ledger is out of date")
+	ErrOutdatedNodes  = errors.New("members of an earlier release would answer 404 for the records of members that the ledger lacks")
 )
 
 // RecoveryOptions are the operator's declarations.
@@ -74,8 +75,11 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 		addresses[member.Position] = member.Addresses
 		isHandingOver[member.Position] = member.Revocation != nil && !member.Revocation.IsHandedOver
 	}
+	outdatedCount := 0
 	for _, report := range input.Reports {
-		reports[report.Position] = report
+		if reports[report.Position] = report; !report.WaitsForUnlisted {
+			outdatedCount++
+		}
 		if report.HasLease {
 			leasedCount++
 		}
@@ -120,6 +124,9 @@ func PlanRecovery(input RecoveryInput) (RecoveryPlan, error) {
 	case len(plan.Silent)+len(plan.Unasked) >= quorum.Write && !input.AssumesStopped:
 		return plan, fmt.Errorf("%w: %d admitted members have not answered; start them, or make sure that none of them is running and pass --assume-stopped",
 			ErrTooManySilent, len(plan.Silent)+len(plan.Unasked))
+	case outdatedCount >= quorum.Write && plan.Body.MayOmitMembers:
+		return plan, fmt.Errorf("%w: upgrade the gateway and all but %d of these %d, or pass --assume-current-ledger if the ledger has every admission",
+			ErrOutdatedNodes, quorum.Write-1, outdatedCount)
 	}
 	return plan, nil
 }

@@ -24,4 +24,6 @@ type ProcessReport struct {
 	SnapshotHeader []byte `json:"snapshot_header,omitempty"`
 	// AdmissionCount is the number of certificates that the member has issued as a registrar.
 	AdmissionCount int64 `json:"admission_count,omitempty"`
+	// WaitsForUnlisted is false for a release that ignores identity.SnapshotBody.MayOmitMembers.
+	WaitsForUnlisted bool `json:"waits_for_unlisted,omitempty"`
 }

@@ -29,4 +29,6 @@ type ProcessReport struct {
 	SnapshotHeader []byte
 	// AdmissionCount is the number of certificates that the member has issued as a registrar.
 	AdmissionCount int64
+	// WaitsForUnlisted is false for a release that ignores identity.SnapshotBody.MayOmitMembers.
+	WaitsForUnlisted bool
 }

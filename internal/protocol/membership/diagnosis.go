@@ -156,7 +156,7 @@ func (r *statusReporter) DescribeVersionConflict() string {
 func (r *statusReporter) DescribeProcess() wire.ProcessReport {
 	return wire.ProcessReport{
 		Position: r.position, ProcessID: r.processID, HasLease: r.publisher.hasLease(),
-		MayFound: !r.own.HasLeft() && !r.isUnfit(), SnapshotHeader: r.snapshots.encodeHeader(),
+		MayFound: !r.own.HasLeft() && !r.isUnfit(), SnapshotHeader: r.snapshots.encodeHeader(), WaitsForUnlisted: true,
 	}
 }
 

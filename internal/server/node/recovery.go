@@ -14,7 +14,7 @@ func (n *Node) ProbeMembers(positions []placement.Position) (reports []api.Proce
 	for _, report := range n.membership.ProbeProcesses(positions) {
 		reports = append(reports, api.ProcessReport{
 			Position: report.Position, ProcessID: report.ProcessID, HasLease: report.HasLease,
-			MayFound: report.MayFound, SnapshotHeader: report.SnapshotHeader, AdmissionCount: report.AdmissionCount,
+			MayFound: report.MayFound, SnapshotHeader: report.SnapshotHeader, AdmissionCount: report.AdmissionCount, WaitsForUnlisted: report.WaitsForUnlisted,
 		})
 	}
 	return reports

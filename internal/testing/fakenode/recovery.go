@@ -11,7 +11,7 @@ import (
 // ProbeMembers implements api.Recovery. Every member answers.
 func (n *Node) ProbeMembers(positions []placement.Position) (reports []api.ProcessReport) {
 	for _, position := range positions {
-		reports = append(reports, api.ProcessReport{Position: position, ProcessID: 1, MayFound: true})
+		reports = append(reports, api.ProcessReport{Position: position, ProcessID: 1, MayFound: true, WaitsForUnlisted: true})
 	}
 	return reports
 }

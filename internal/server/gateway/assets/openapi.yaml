@@ -258,6 +258,7 @@ paths:
                         has_lease: {type: boolean}
                         may_found: {type: boolean, description: "False if the member has left, has a failed disk or is too small."}
                         admission_count: {type: integer, description: The certificates that the member has issued as a registrar.}
+                        waits_for_unlisted: {type: boolean, description: Absent if the member or the gateway runs a release that takes every ledger for complete.}
                         snapshot_header: {type: string, format: byte, description: Absent before the first recovery.}
         default: *error
   /v1/members/snapshot:
