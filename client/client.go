@@ -238,7 +238,7 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	}()
 	if response.StatusCode/100 != 2 {
 		statusErr := parseStatusError(response)
-		return statusErr.isRetryable() || call.download != nil && call.download.handleRefusal(statusErr), statusErr
+		return statusErr.isRetryable() || call.download != nil && call.download.handleRefusal(), statusErr
 	}
 	if err := checkGatewayResponse(call.method, response); err != nil {
 		return false, err

@@ -66,9 +66,9 @@ func (d *recordDownload) readFrom(body io.Reader, offset int) error {
 	return progressError{err}
 }
 
-// handleRefusal reports whether statusErr is due to the requested range, which the next attempt then omits.
-func (d *recordDownload) handleRefusal(statusErr *StatusError) (isRetryable bool) {
-	if statusErr.StatusCode != http.StatusRequestedRangeNotSatisfiable || d.resumeOffset == 0 {
+// handleRefusal reports whether a permanent refusal may be due to the requested range, which the next attempt then omits. Proxies use any status for that.
+func (d *recordDownload) handleRefusal() (isRetryable bool) {
+	if d.resumeOffset == 0 {
 		return false
 	}
 	d.resumeOffset = 0

@@ -109,6 +109,20 @@ func TestGetResumesAnInterruptedDownload(t *testing.T) {
 				writeTruncated(w, request, data, len(data))
 			}
 		}, 3, nil},
+		{"a proxy refuses Range", 1, func(w io.Writer, request *http.Request, index int) {
+			if request.Header.Get("Range") != "" {
+				fmt.Fprintf(w, "HTTP/1.0 %d No Ranges\r\n\r\n", []int{400, 403, 501}[index/2])
+			} else {
+				writeTruncated(w, request, data, (index+2)*progressBytes)
+			}
+		}, 7, nil},
+		{"the record is withheld after a part", 5, func(w io.Writer, request *http.Request, index int) {
+			if index == 0 {
+				writeTruncated(w, request, data, progressBytes)
+			} else {
+				fmt.Fprint(w, "HTTP/1.0 410 Gone\r\n\r\n{\"code\":\"withheld\",\"error\":\"withheld\"}")
+			}
+		}, 3, ErrWithheld},
 		{"refusals follow a part", 1, func(w io.Writer, request *http.Request, index int) {
 			if index%4 == 0 {
 				writeTruncated(w, request, data, len(data)/2)

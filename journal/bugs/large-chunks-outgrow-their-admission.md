@@ -13,8 +13,18 @@
 - **Cause.** No reservation at the start can know these needs. A refused response waited for a whole read-ahead, for at most 2 minutes, while the others kept theirs until they ended.
 - **Fix.** A read-ahead is optional memory. Above 192 MiB, or while a response waits, every started one drains to 1 block and releases the rest. It resumes when that fits again. New requests leave the released memory free.
   A refused response waits only for what it needs with 1 block, and without a timeout.
-- **Why each finishes.** A waiting response holds nothing, and needs at most 192 of 224 MiB. Each holder ends, or is closed as stalled, and new requests for trees leave its need free.
+- **Why each finishes.** A waiting response holds nothing, and needs at most 192 of 224 MiB. Each holder ends, or is closed as stalled, and new requests leave its need free for 2 minutes.
   A continued response widens only if that fits on top of its refused need, so it is not refused at the same block again unless others have grown.
 - **Rejected.** Only removing the timeout: in the test, responses then pause for 192 s, which proxies do not wait for. Taking turns among responses: each turn repeats a CAR file's walk from its start.
 - **Test.** `TestSteadyDownloadsReduceTheirReadAheadAndFinish`, `TestStartedResponseWaitsForMemoryAsLongAsItsClient`, `TestReducedReadAheadIsWithinItsReservationAndRecovers`. On real nodes, none of the four cases cuts off a download, and the slowest takes 13 s longer than the fastest. With later chunks of 4 MiB, whose needs exceed the budget, all 32 finish, in 209 to 490 s.
-- **Cost.** While memory is short, a download takes one round trip for each block. If even the needs with 1 block exceed the budget, some responses pause until others end, and new requests for trees can get 429 for that long.
+- **Cost.** While memory is short, a download takes one round trip for each block. If even the needs with 1 block exceed the budget, some responses pause until others end.
+
+## One waiting response refused every new request for a tree
+
+- **Found by** a third model that did not write the code, as a regression of the wait without a timeout. Beside 32 readers of 4 MiB records, a CAR file that needed 115 MiB never continued,
+  and 228 of 229 requests for a file of 100 kB got 429.
+- **Cause.** Reads of records did not leave the need of a waiting response free, so they overtook it for ever. Requests for trees did, for as long as it waited.
+- **Fix.** Reads of records together leave that need free too, but always may take 32 MiB, so that waiting responses do not lock them out.
+  All new requests yield to one wait for at most 2 minutes, as long as the wait lasted before it lost its timeout. That exceeds the 80 s of the largest record at the minimum rate.
+- **Test.** `TestNewRecordReadsYieldToAWaitingResponse`, `TestWaitingResponseRefusesNewTreeRequestsForABoundedTime`, `TestRecordReadsKeepAShareBesideWaitingResponses`.
+- **Cost.** During those 2 minutes, as few as 8 records of 4 MiB are read at a time. After them the response has no priority, and continues once the load leaves its memory free.

@@ -7,3 +7,5 @@
 - **Elsewhere.** `client.VerifyReceipt` and the deposit page compare no local file.
 - **Test.** `TestPartOfAFileDoesNotMatchAReceipt`, whose 6 refusals all failed before the fix.
 - **Cost.** A receipt of a list of blocks no longer matches the tree's small files. A part that is also a whole file of the tree still matches, because names are not compared.
+  A second tester found that a file that `put` stored under its own CID as its name no longer matches once it is renamed. Its receipt equals that of one line of a list of blocks,
+  so no rule can accept one and refuse the other. The refusal stays, and its message names both cases.

@@ -26,3 +26,12 @@ The runs of one binary differ by up to a factor of 2 for the large files, which 
 Beside heavy load, `TestCommandsStartWithFewConcurrentReads` counted 14 reads instead of 12. It counted after it had cancelled the command. A cancellation reaches the files' contexts
 one by one, so a read that had ended let one of another file start. The test now runs in virtual time, and counts before the cancellation.
 Virtual time does not advance while a goroutine waits for a mutex, so the locks of `restore`'s paths are now semaphores.
+
+## Two regressions
+
+A second tester, a model that did not write the code, found both.
+
+- **`restore` took 62 s instead of 13 s to give up on a gateway that is down.** Failures did not raise the limit, so the 100 failures ran 4 at a time. Now every finished read raises it.
+  A slow link causes few failures, because a read that advances does not fail. Test: `TestRestoreStopsSoonIfTheGatewayIsDown`.
+- **An interrupted `Get` failed behind a proxy that answers `Range` with 400, 403 or 501.** Only a 416 made it start again from byte 0. Now every permanent refusal of a range does,
+  which costs one request if the refusal is real. Test: `TestGetResumesAnInterruptedDownload`.

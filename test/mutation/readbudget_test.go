@@ -13,6 +13,15 @@ func init() {
 		{"new requests take the memory that a response waits for", detectInGateway("TestNewTreeRequestsYieldToWaitingResponses"), []edit{
 			{"server/gateway/download.go", "largeReadLimitBytes-d.budget.waitingBytes", "largeReadLimitBytes"},
 		}},
+		{"a wait for memory refuses new requests without a bound", detectInGateway("TestWaitingResponseRefusesNewTreeRequestsForABoundedTime"), []edit{
+			{blocks, "defer time.AfterFunc(memoryPriorityTimeout, endPriority).Stop()", ""},
+		}},
+		{"reads of records overtake a waiting response", detectInGateway("TestNewRecordReadsYieldToAWaitingResponse"), []edit{
+			{"server/gateway/download.go", "d.budget.getRecordLimitLocked()", "largeReadLimitBytes"},
+		}},
+		{"waiting responses refuse every large record", detectInGateway("TestRecordReadsKeepAShareBesideWaitingResponses"), []edit{
+			{"server/gateway/download.go", "min(b.waitingBytes, largeReadLimitBytes)", "b.waitingBytes"},
+		}},
 		{"a started response stops waiting for memory", detectInGateway("TestStartedResponseWaitsForMemoryAsLongAsItsClient"), []edit{
 			{blocks, "timeout = math.MaxInt64", "timeout = min(math.MaxInt64, blockRetryTimeout)"},
 		}},

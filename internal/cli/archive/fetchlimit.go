@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"math"
 	"sync"
 	"time"
@@ -25,7 +24,7 @@ type fetchLimiter struct {
 	fetch    tree.Fetch
 	minLimit int
 	// getWeight returns what a finished read adds to recentChunkCount, from 0 to 1.
-	getWeight func(data []byte, err error) float64
+	getWeight func(data []byte) float64
 
 	mutex       sync.Mutex // Protects the fields below.
 	hasCapacity *sync.Cond
@@ -37,20 +36,16 @@ type fetchLimiter struct {
 
 // limitFetch returns fetch with a fetchLimiter. A call that waits notices the end of its context only once another returns.
 func limitFetch(fetch tree.Fetch) tree.Fetch {
-	return newLimitedFetch(fetch, minFetchLimit, func(data []byte, _ error) float64 { return min(float64(len(data))/tree.ChunkBytes, 1) })
+	return newLimitedFetch(fetch, minFetchLimit, func(data []byte) float64 { return min(float64(len(data))/tree.ChunkBytes, 1) })
 }
 
-// limitRecordFetch is limitFetch for records of up to client.MaxRecordSize. It starts with fewer reads, and so lets every answer raise the limit.
+// limitRecordFetch is limitFetch for records of up to client.MaxRecordSize. It starts with fewer reads, and so lets every finished read raise the limit.
+// That includes a failed one, so that a restore soon reaches maxGatewayFailureCount if the gateway is down.
 func limitRecordFetch(fetch tree.Fetch) tree.Fetch {
-	return newLimitedFetch(fetch, minRecordFetchLimit, func(_ []byte, err error) float64 {
-		if err != nil && !errors.Is(err, client.ErrNotFound) {
-			return 0
-		}
-		return 1
-	})
+	return newLimitedFetch(fetch, minRecordFetchLimit, func([]byte) float64 { return 1 })
 }
 
-func newLimitedFetch(fetch tree.Fetch, minLimit int, getWeight func([]byte, error) float64) tree.Fetch {
+func newLimitedFetch(fetch tree.Fetch, minLimit int, getWeight func([]byte) float64) tree.Fetch {
 	l := &fetchLimiter{fetch: fetch, minLimit: minLimit, getWeight: getWeight, updatedAt: time.Now()}
 	l.hasCapacity = sync.NewCond(&l.mutex)
 	return l.fetchRecord
@@ -69,7 +64,7 @@ func (l *fetchLimiter) fetchRecord(ctx context.Context, key client.Key) ([]byte,
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updateLimit()
-	l.activeCount, l.recentChunkCount = l.activeCount-1, l.recentChunkCount+l.getWeight(data, err)
+	l.activeCount, l.recentChunkCount = l.activeCount-1, l.recentChunkCount+l.getWeight(data)
 	// The limit has grown by at most 1, and one read has ended.
 	l.hasCapacity.Signal()
 	l.hasCapacity.Signal()

@@ -114,3 +114,27 @@ func TestConcurrentReadsOfRecordsFollowTheirDuration(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreStopsSoonIfTheGatewayIsDown(t *testing.T) {
+	const failureDuration = 2500 * time.Millisecond
+	newFixture(t)
+	var lines strings.Builder
+	for index := range 5 * maxGatewayFailureCount {
+		fmt.Fprintf(&lines, "%s  %d\n", client.ComputeKey(fmt.Append(nil, index)), index)
+	}
+	writeFile("records", lines.String())
+	synctest.Test(t, func(t *testing.T) {
+		transport := transportFunc(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodGet { // It stands for the retries of a single read.
+				time.Sleep(failureDuration)
+			}
+			return nil, io.ErrUnexpectedEOF
+		})
+		startedAt, c := time.Now(), must(client.New("127.0.0.1", client.WithHTTPClient(&http.Client{Transport: transport})))
+		err := Restore(t.Context(), c, Console{Stdout: io.Discard, Stderr: io.Discard}, "records", RestoreOptions{OutputDirectory: "output", Parallelism: DefaultRestoreParallelism})
+		expectContains(t, fmt.Sprint(err), "stopped after 100 failed reads")
+		if elapsed := time.Since(startedAt); elapsed > 8*failureDuration {
+			t.Errorf("Restore stopped after %v, expected at most %v", elapsed, 8*failureDuration)
+		}
+	})
+}

@@ -140,7 +140,8 @@ func describeRecords(ctx context.Context, file *receipt.File, options VerifyRece
 			return fmt.Errorf("%q has the SHA-256 %s, which the receipt does not cover", path, key)
 		}
 		if blockKey, err := parseBlockName(item.Name); err == nil && blockKey == key && filepath.Base(path) != item.Name {
-			return fmt.Errorf("%q equals the block %s, but the receipt is for a list of blocks, which does not show whether that is a whole file; use a receipt for the tree's CID", path, item.Name)
+			return fmt.Errorf("%q equals the record that the receipt names %s, as a list of blocks does, so it may be only a part of a file; "+
+				"use a receipt for the tree's CID or, if the deposited file had that name, give this one the same", path, item.Name)
 		}
 		addLine(item, path)
 		return ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	blockRetryTimeout = 2 * time.Minute
 	// memoryWaitTimeout is how long a response that has not started waits for memory, before it is a 429.
 	memoryWaitTimeout = 500 * time.Millisecond
+	// memoryPriorityTimeout is how long new requests yield to one wait for memory. A slow download can hold that memory for hours.
+	memoryPriorityTimeout = 2 * time.Minute
 )
 
 // retryUntil calls step until it succeeds, isTemporary rejects its error, timeout has passed or ctx is done. It returns the last error.
@@ -98,7 +101,7 @@ func (w *treeResponse) runAttempts(attempt func() error) error {
 }
 
 // waitForMemory replaces the finished download by one with twice refusedBytes if that is free, and otherwise with an eighth more.
-// A started response waits as long as its client does: every holder ends or is closed as stalled, and new requests for trees yield.
+// A started response waits as long as its client does: every holder ends or is closed as stalled, and new requests yield for memoryPriorityTimeout.
 func (w *treeResponse) waitForMemory(refusedBytes int) error {
 	preferredBytes, requiredBytes := min(2*refusedBytes, largeReadLimitBytes), min(refusedBytes+refusedBytes/8, largeReadLimitBytes)
 	timeout := memoryWaitTimeout
@@ -106,8 +109,11 @@ func (w *treeResponse) waitForMemory(refusedBytes int) error {
 		timeout = math.MaxInt64
 		w.setWriteDeadline(time.Time{}) // The next write sets it again.
 	}
-	w.budget.addWaitingBytes(requiredBytes)
-	defer w.budget.addWaitingBytes(-requiredBytes)
+	budget := w.budget
+	budget.addWaitingBytes(requiredBytes)
+	endPriority := sync.OnceFunc(func() { budget.addWaitingBytes(-requiredBytes) })
+	defer endPriority()
+	defer time.AfterFunc(memoryPriorityTimeout, endPriority).Stop()
 	return retryUntil(w.request.Context(), timeout, isBusy, func() error {
 		next, err := w.budget.addDownload(w.ResponseWriter, priorityAdmitted, preferredBytes, largeReadLimitBytes)
 		if err != nil {

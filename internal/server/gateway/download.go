@@ -32,7 +32,7 @@ type readBudget struct {
 
 	mutex     sync.Mutex // protects the fields below, and the share of each download
 	usedBytes int
-	// waitingBytes is the sum that the responses without a download wait for. New requests for trees leave it free.
+	// waitingBytes is the sum that the responses without a download have waited for less than memoryPriorityTimeout. New requests leave it free.
 	waitingBytes int
 	// yieldedBytes is the sum of that of the downloads. New requests for trees leave it free too.
 	yieldedBytes int
@@ -150,8 +150,23 @@ func (d *download) reserveBlocksLocked(byteCount int) error {
 	case priorityLookup:
 		return d.resizeLocked(share, largeReadLimitBytes-d.budget.waitingBytes-d.budget.yieldedBytes, false)
 	default:
-		return d.resizeLocked(share, largeReadLimitBytes, false)
+		return d.resizeLocked(share, d.budget.getRecordLimitLocked(), false)
 	}
+}
+
+// getRecordLimitLocked returns the limit of usedBytes for a read of a record. These reads together leave waitingBytes free for when
+// the responses for trees have ended, but yield no more than largeReadLimitBytes of decodedLimitBytes.
+func (b *readBudget) getRecordLimitLocked() int {
+	limitBytes := decodedLimitBytes - min(b.waitingBytes, largeReadLimitBytes)
+	for other := range b.downloads {
+		if limitBytes >= largeReadLimitBytes {
+			break
+		}
+		if other.priority != priorityRecord {
+			limitBytes += other.getChargedBytes()
+		}
+	}
+	return min(limitBytes, largeReadLimitBytes)
 }
 
 // admitStream reserves treeRequestBytes for a response of many blocks, while a refusal can still be a 429.

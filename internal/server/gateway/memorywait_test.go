@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ipfs/boxo/ipld/merkledag"
@@ -155,5 +156,72 @@ func TestResponseContinuesOnceItsRefusedShareIsFree(t *testing.T) {
 	budget.usedBytes = heldBytes
 	if err := (&treeResponse{download: started, request: newRequest("GET", "/", nil)}).waitForMemory(refusedBytes); err != nil {
 		t.Errorf("waitForMemory(%d) beside %d bytes of other downloads = %v, expected success", refusedBytes, heldBytes, err)
+	}
+}
+
+// startWaitingResponse lets a started response wait for refusedBytes, and returns the channel of its result.
+func startWaitingResponse(ctx context.Context, budget *readBudget, refusedBytes int) <-chan error {
+	started, result := must(budget.startDownload(httptest.NewRecorder())), make(chan error, 1)
+	started.finish()
+	go func() {
+		result <- (&treeResponse{download: started, request: newRequest("GET", "/", nil).WithContext(ctx), hasStarted: true}).waitForMemory(refusedBytes)
+	}()
+	synctest.Wait()
+	return result
+}
+
+func TestWaitingResponseRefusesNewTreeRequestsForABoundedTime(t *testing.T) {
+	const shareBytes = 115 << 20
+	node := fakenode.New()
+	target := "/ipfs/" + storeChunk(node, 0, 100_000).Cid.String()
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Config{Node: node})
+		holder := must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, shareBytes, budgetBytes))
+		result := startWaitingResponse(t.Context(), g.readBudget, shareBytes)
+		time.Sleep(119 * time.Second)
+		expectStatus(t, g, newRequest("GET", target, nil), 429)
+		time.Sleep(2 * time.Second)
+		expectStatus(t, g, newRequest("GET", target, nil), 200)
+		holder.finish()
+		if err := <-result; err != nil || g.readBudget.waitingBytes != 0 {
+			t.Errorf("the wait returned %v and left %d bytes waited for, expected success and none", err, g.readBudget.waitingBytes)
+		}
+	})
+}
+
+func TestNewRecordReadsYieldToAWaitingResponse(t *testing.T) {
+	const readerCount, recordBytes = 32, 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		budget := newReadBudget()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		var readers sync.WaitGroup
+		for range readerCount {
+			readers.Go(func() {
+				for ctx.Err() == nil {
+					read := must(budget.startDownload(httptest.NewRecorder()))
+					_ = read.reserve(recordBytes) // A refused reader retries.
+					time.Sleep(8 * time.Second)
+					read.finish()
+				}
+			})
+			time.Sleep(250 * time.Millisecond)
+		}
+		if err := <-startWaitingResponse(ctx, budget, 115<<20); err != nil {
+			t.Errorf("the wait beside %d readers of records returned %v, expected success", readerCount, err)
+		}
+		cancel()
+		readers.Wait()
+	})
+}
+
+func TestRecordReadsKeepAShareBesideWaitingResponses(t *testing.T) {
+	budget, admittedCount := newReadBudget(), 0
+	must(budget.addDownload(httptest.NewRecorder(), priorityAdmitted, 115<<20, budgetBytes))
+	budget.addWaitingBytes(10 * largeReadLimitBytes)
+	for must(budget.startDownload(httptest.NewRecorder())).reserve(4<<20) == nil {
+		admittedCount++
+	}
+	if admittedCount != 8 {
+		t.Errorf("%d reads of 4 MiB were admitted, expected 8", admittedCount)
 	}
 }
