@@ -26,5 +26,8 @@
 - **Cause.** Reads of records did not leave the need of a waiting response free, so they overtook it for ever. Requests for trees did, for as long as it waited.
 - **Fix.** Reads of records together leave that need free too, but always may take 32 MiB, so that waiting responses do not lock them out.
   All new requests yield to one wait for at most 2 minutes, as long as the wait lasted before it lost its timeout. That exceeds the 80 s of the largest record at the minimum rate.
-- **Test.** `TestNewRecordReadsYieldToAWaitingResponse`, `TestWaitingResponseRefusesNewTreeRequestsForABoundedTime`, `TestRecordReadsKeepAShareBesideWaitingResponses`.
+  With 3 slow readers of that CAR file, two continued responses held 223 MiB, and even records of 100 kB got 429 for 171 s. Reads of up to 256 KiB now have a share of 16 MiB beyond these limits.
+- **Test.** `TestNewRecordReadsYieldToAWaitingResponse`, `TestWaitingResponseRefusesNewTreeRequestsForABoundedTime`, `TestRecordReadsKeepAShareBesideWaitingResponses`,
+  `TestSmallReadsSucceedWhileStartedResponsesFillTheBudget`.
 - **Cost.** During those 2 minutes, as few as 8 records of 4 MiB are read at a time. After them the response has no priority, and continues once the load leaves its memory free.
+  Larger reads still get 429 while started responses fill the budget, which lasts longer now that none is cut off.

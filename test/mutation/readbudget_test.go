@@ -11,7 +11,7 @@ func init() {
 			{"server/gateway/car.go", "body.offset = 0", ""},
 		}},
 		{"new requests take the memory that a response waits for", detectInGateway("TestNewTreeRequestsYieldToWaitingResponses"), []edit{
-			{"server/gateway/download.go", "largeReadLimitBytes-d.budget.waitingBytes", "largeReadLimitBytes"},
+			{"server/gateway/download.go", "largeReadLimitBytes - d.budget.waitingBytes", "largeReadLimitBytes"},
 		}},
 		{"a wait for memory refuses new requests without a bound", detectInGateway("TestWaitingResponseRefusesNewTreeRequestsForABoundedTime"), []edit{
 			{blocks, "defer time.AfterFunc(memoryPriorityTimeout, endPriority).Stop()", ""},
@@ -21,6 +21,9 @@ func init() {
 		}},
 		{"waiting responses refuse every large record", detectInGateway("TestRecordReadsKeepAShareBesideWaitingResponses"), []edit{
 			{"server/gateway/download.go", "min(b.waitingBytes, largeReadLimitBytes)", "b.waitingBytes"},
+		}},
+		{"small reads take the rest of the budget", detectInGateway("TestSmallReadsSucceedWhileStartedResponsesFillTheBudget"), []edit{
+			{"server/gateway/download.go", "chargedBytes <= smallReadShareBytes", "chargedBytes <= 3*smallReadShareBytes/2"},
 		}},
 		{"a started response stops waiting for memory", detectInGateway("TestStartedResponseWaitsForMemoryAsLongAsItsClient"), []edit{
 			{blocks, "timeout = math.MaxInt64", "timeout = min(math.MaxInt64, blockRetryTimeout)"},

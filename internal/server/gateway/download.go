@@ -17,6 +17,8 @@ const (
 	largeReadLimitBytes = budgetBytes * 3 / 4
 	// decodedLimitBytes is the part up to which blocks may be decoded and admitted downloads may grow, so that new downloads block neither.
 	decodedLimitBytes = budgetBytes * 7 / 8
+	// Downloads of up to maxSmallReadBytes, the chunk size of an import, may together take smallReadShareBytes whatever the others hold or wait for.
+	maxSmallReadBytes, smallReadShareBytes = 256 << 10, budgetBytes / 16
 	// While reads are refused, a download is closed if its client accepts less than writeChunkBytes per defaultDownloadStallTimeout.
 	writeChunkBytes             = 256 << 10
 	defaultDownloadStallTimeout = 5 * time.Second
@@ -144,14 +146,32 @@ func (d *download) reserve(byteCount int) error {
 func (d *download) reserveBlocksLocked(byteCount int) error {
 	share := d.downloadShare
 	share.blockBytes = max(share.blockBytes, byteCount)
+	var limitBytes int
 	switch d.priority {
 	case priorityAdmitted:
 		return d.resizeLocked(share, decodedLimitBytes, true)
 	case priorityLookup:
-		return d.resizeLocked(share, largeReadLimitBytes-d.budget.waitingBytes-d.budget.yieldedBytes, false)
+		limitBytes = largeReadLimitBytes - d.budget.waitingBytes - d.budget.yieldedBytes
 	default:
-		return d.resizeLocked(share, d.budget.getRecordLimitLocked(), false)
+		limitBytes = d.budget.getRecordLimitLocked()
 	}
+	if chargedBytes := share.getChargedBytes(); d.budget.usedBytes+chargedBytes > limitBytes && d.fitsSmallReadShareLocked(chargedBytes) {
+		limitBytes = budgetBytes
+	}
+	return d.resizeLocked(share, limitBytes, false)
+}
+
+// fitsSmallReadShareLocked reports whether d, with chargedBytes, is a small read, and those above minRequestBytes stay within smallReadShareBytes.
+func (d *download) fitsSmallReadShareLocked(chargedBytes int) bool {
+	if chargedBytes <= minRequestBytes || chargedBytes > maxSmallReadBytes {
+		return false
+	}
+	for other := range d.budget.downloads {
+		if otherBytes := other.getChargedBytes(); other != d && otherBytes > minRequestBytes && otherBytes <= maxSmallReadBytes {
+			chargedBytes += otherBytes
+		}
+	}
+	return chargedBytes <= smallReadShareBytes
 }
 
 // getRecordLimitLocked returns the limit of usedBytes for a read of a record. These reads together leave waitingBytes free for when

@@ -173,7 +173,7 @@ func startWaitingResponse(ctx context.Context, budget *readBudget, refusedBytes 
 func TestWaitingResponseRefusesNewTreeRequestsForABoundedTime(t *testing.T) {
 	const shareBytes = 115 << 20
 	node := fakenode.New()
-	target := "/ipfs/" + storeChunk(node, 0, 100_000).Cid.String()
+	target := "/ipfs/" + storeChunk(node, 0, 1<<20).Cid.String()
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Config{Node: node})
 		holder := must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, shareBytes, budgetBytes))
@@ -223,5 +223,25 @@ func TestRecordReadsKeepAShareBesideWaitingResponses(t *testing.T) {
 	}
 	if admittedCount != 8 {
 		t.Errorf("%d reads of 4 MiB were admitted, expected 8", admittedCount)
+	}
+}
+
+func TestSmallReadsSucceedWhileStartedResponsesFillTheBudget(t *testing.T) {
+	const chunkBytes = 256 << 10
+	node := fakenode.New()
+	g := New(Config{Node: node})
+	must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, decodedLimitBytes, budgetBytes))
+	g.readBudget.addWaitingBytes(largeReadLimitBytes)
+	for size, expected := range map[int]int{chunkBytes: 200, chunkBytes + 1: 429} {
+		expectStatus(t, g, newRequest("GET", "/ipfs/"+storeChunk(node, 0, size).Cid.String(), nil), expected)
+		expectStatus(t, g, newRequest("GET", recordPathPrefix+node.Store(generateBytes(size), 7).String(), nil), expected)
+	}
+	waitUntil(t, "the reads have released their shares", func() bool { return getUsedBytes(g) == decodedLimitBytes })
+	admittedCount := 0
+	for must(g.readBudget.startDownload(httptest.NewRecorder())).reserve(chunkBytes) == nil {
+		admittedCount++
+	}
+	if admittedCount != 64 {
+		t.Errorf("%d reads of %d bytes were admitted, expected 64", admittedCount, chunkBytes)
 	}
 }
