@@ -38,6 +38,24 @@ func init() {
 		{"no member vouches for its activation", detectBy("TestPowerLossDuringActivationsLeavesASourceOfTombstones"), []edit{
 			{"protocol/membership/missedactivations.go", "reply.HasTableOfActivation", "false"},
 		}},
+		{"no member copies every table", detectBy("TestJoinsAfterAnOutageLeaveASourceOfTombstones"), []edit{
+			{"protocol/membership/missedactivations.go", "\t\th.copyEveryTable()\n", ""},
+		}},
+		{"a lost table is not reported", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
+			{"protocol/membership/service.go", " || s.tableState == lifecycle.TableLost", ""},
+		}},
+		{"a restored table is not reported", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
+			{"protocol/membership/merge.go", "localState.hasLostTable = true", ""},
+		}},
+		{"the loss of a table is not saved", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
+			{"protocol/membership/persist.go", " HasLostTable: localState.hasLostTable,", ""},
+		}},
+		{"some tables repair an outdated one", detectByTest("rules/lifecycle", "TestRepairNeedsEveryPresentTable"), []edit{
+			{"rules/lifecycle/history.go", "; !isCopied {", "; !isCopied && false {"},
+		}},
+		{"departed members hide no tombstone", detectByTest("rules/lifecycle", "TestRepairNeedsEveryPresentTable"), []edit{
+			{"rules/lifecycle/history.go", "positions := slices.Clone(m)", "var positions MissedActivations"},
+		}},
 		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
 	})
 }

@@ -74,6 +74,8 @@ type HeartbeatReply struct {
 	ReachedCount, PanelSize uint8
 	// HasTableOfActivation reports that the replier's table has every member that had joined before the replier's latest activation.
 	HasTableOfActivation bool
+	// HasNoTableLoss reports that the replier knows of no loss or rollback of its table that it has not repaired.
+	HasNoTableLoss bool
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.

@@ -112,6 +112,7 @@ func (g *generationSwitcher) replaceTable(snapshot *identity.Snapshot) {
 	g.publisher.updateLocalState(func(localState *LocalState) {
 		localState.Unconfirmed, localState.IsActivationUnconfirmed, localState.SupportExpiry = nil, false, 0
 		localState.MayLackTombstones, localState.missedActivations = !isNamed, nil
+		localState.hasLostTable = !isNamed && hasVoted
 		localState.Ledger.LoseRecords(record.RangeSet{record.FullRange}) // Its history vouches for no member of the snapshot.
 		if !hasVoted {
 			localState.Ledger = voting.NewLedger()

@@ -45,6 +45,9 @@ type LocalState struct {
 	MayLackTombstones bool
 	// missedActivations is empty if the table was lost, and once it is current and not outdated. Both fields survive restarts.
 	missedActivations lifecycle.MissedActivations
+	// hasLostTable is true from a start with lifecycle.TableLost, or the adoption of a later own record, until the node hasEveryTombstone.
+	// It survives restarts. A newcomer has lost nothing, although it MayLackTombstones.
+	hasLostTable bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
 }
@@ -121,6 +124,7 @@ func (p *localStatePublisher) updateLocalState(change func(*LocalState)) {
 	if change(&localState); localState.Ledger.GetDistrustEpoch() != distrustEpoch {
 		localState.IntactSince = p.runtime.Now()
 	}
+	localState.hasLostTable = localState.hasLostTable && !localState.hasEveryTombstone()
 	// What a joining node copied before a lapse is stale, although it is not responsible for those keys yet.
 	hasStaleCopies := localState.hasLapsed && localState.Self.GetState() == identity.StateJoining
 	if localState.HasLease(p.runtime.Now()) && !hasStaleCopies {

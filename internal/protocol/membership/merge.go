@@ -239,7 +239,9 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 			// The node was evicted or has an old disk. Neither its lease nor its comparisons apply to the adopted record.
 			m.leases.holder.NoteAdoptedRecord(previous, member)
 			m.own.repairSelf()
-			m.leases.dropLease()
+			if m.leases.dropLease(); !lifecycle.IsEvictionOf(previous, member) {
+				m.publisher.updateLocalState(func(localState *LocalState) { localState.hasLostTable = true })
+			}
 		case from == originLocal:
 			m.gossip.announce(member)
 		case from == originPushed || from == originPulled && len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.

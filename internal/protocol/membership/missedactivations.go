@@ -6,11 +6,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
 // This file applies lifecycle.MissedActivations. An outdated table is usually repaired from a member that hasEveryTombstone.
 // After a power loss during a wave of joins every table can be outdated, so the node also asks the members whose activations it has missed.
+// Those may have found no source either. The node then copies the table of every member, which suffices if at most 2 are lost.
 
 // hasLostTombstones reports whether the node may lack tombstones because it has lost its table.
 func (s *LocalState) hasLostTombstones() bool {
@@ -49,20 +52,64 @@ func (h *heartbeater) startActivatorPoll() {
 				h.removeMissedActivation(position)
 			}
 		}
+		h.copyEveryTable()
 		sched.Sleep(h.runtime, getHeartbeatInterval(h.network))
 	})
 }
 
 // copyTableOfActivation reports whether peer hasTableOfActivation, and the node has its members and tombstones.
-// The exchange comes first, because a restored peer learns from it that its own record is outdated.
 func (h *heartbeater) copyTableOfActivation(peer *identity.Member) bool {
+	reply := h.exchangeAndSendHeartbeat(peer)
+	return reply != nil && reply.HasTableOfActivation && h.tombstones.pullFrom(peer)
+}
+
+// copyEveryTable applies lifecycle.MissedActivations.IsRepairedBy. It ends at the first source or silent member.
+func (h *heartbeater) copyEveryTable() {
+	initial := h.publisher.GetLocalState()
+	copied := lifecycle.CopiedTables{h.position: !initial.hasLostTable}
+	isApplicable := func() bool { // After a lapse of the lease, the copies may be from before further missed activations.
+		localState := h.publisher.GetLocalState()
+		return localState.missedActivations.IsOutdated() && localState.LeasedAt == initial.LeasedAt && h.publisher.hasLease()
+	}
+	ownIndex := max(slices.Index(initial.Members, initial.Self), 0) // Each node begins with another member.
+	for _, peer := range slices.Concat(initial.Members[ownIndex:], initial.Members[:ownIndex]) {
+		if !isApplicable() {
+			return
+		}
+		if peer.Position() == h.position {
+			continue
+		}
+		reply := h.exchangeAndSendHeartbeat(peer)
+		if reply == nil || !h.tombstones.pullFrom(peer) {
+			return
+		}
+		if h.tombstones.isTombstoneSource(reply) {
+			h.tombstones.finishTombstoneRestore()
+			return
+		}
+		copied[peer.Position()] = reply.HasNoTableLoss
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.views.flushView()
+	if localState := h.publisher.GetLocalState(); isApplicable() && localState.missedActivations.IsRepairedBy(copied, localState.Members) {
+		h.tombstones.clearMissingTombstones()
+	}
+}
+
+// exchangeAndSendHeartbeat returns nil unless the node has the members of peer, whose table is established.
+// The exchange comes first, because a restored peer learns from it that its own record is outdated.
+func (h *heartbeater) exchangeAndSendHeartbeat(peer *identity.Member) *wire.HeartbeatReply {
 	if !h.exchanger.exchangeTables(peer) {
-		return false
+		return nil
 	}
 	localState := h.publisher.GetLocalState()
 	request := h.buildRequest(localState.Self, localState.ListPanel(h.position))
 	reply := decodeHeartbeatReply(h.client.Call(peer, transport.ClassControl, request, controlTimeout))
-	return reply != nil && reply.IsTableEstablished && reply.HasTableOfActivation && reply.Incarnation == peer.Incarnation && h.tombstones.pullFrom(peer)
+	if reply == nil || !reply.IsTableEstablished || reply.Incarnation != peer.Incarnation {
+		return nil
+	}
+	return reply
 }
 
 func (h *heartbeater) removeMissedActivation(position placement.Position) {

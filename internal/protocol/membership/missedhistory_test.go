@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 // Every other member has lost its tombstones, and member 0 starts late, either for the first time or from an earlier table.
@@ -33,7 +34,7 @@ func TestMemberThatMissedAJoinIsNoSourceOfTombstones(t *testing.T) {
 			n.scheduler.RunFor(time.Second)
 		}
 		for _, service := range n.services[1:] {
-			service.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones = true })
+			service.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones, localState.hasLostTable = true, true })
 		}
 		if n.startMember(0); !n.sendHeartbeat(1, 0).MayLackTombstones {
 			t.Errorf("%+v: member 0 is a source before it has compared its table", testCase)
@@ -64,7 +65,9 @@ func activateWhileAway(t *testing.T, joinerCount int) (n *testNetwork, newcomers
 
 func (n *testNetwork) loseTombstonesOfOthers() {
 	for _, service := range n.services[1:] {
-		service.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones, localState.missedActivations = true, nil })
+		service.updateLocalState(func(localState *LocalState) {
+			localState.MayLackTombstones, localState.hasLostTable, localState.missedActivations = true, true, nil
+		})
 	}
 }
 
@@ -139,9 +142,86 @@ func TestPowerLossDuringActivationsLeavesASourceOfTombstones(t *testing.T) {
 		if !service.GetLocalState().MayLackTombstones {
 			t.Fatalf("the table of member %d is not outdated", index)
 		}
+		// With 3 lost tables, copyEveryTable repairs nothing.
+		service.updateLocalState(func(localState *LocalState) { localState.hasLostTable = index < 3 })
 	}
 	for _, heal := range heals {
 		heal()
 	}
 	n.expectTombstoneSources(true)
+}
+
+// activateWithoutSource restarts 12 founders, and activates 3 newcomers before any table is current.
+// Founder 11 stays paused, which prolongs the first round of heartbeats. backup is the disk of the last newcomer before its activation.
+func activateWithoutSource(t *testing.T) (n *testNetwork, backup *memfs.FS) {
+	n = startTestNetwork(t, 12)
+	n.scheduler.RunFor(2 * time.Second)
+	for index := range n.services {
+		n.restartAfterPowerLoss(index)
+	}
+	n.processes[11].Pause()
+	newcomers := []int{n.addNewcomer(5), n.addNewcomer(6), n.addNewcomer(7)}
+	n.scheduler.RunFor(500 * time.Millisecond)
+	backup = n.disks[14].CloneDurable()
+	for _, newcomer := range newcomers {
+		n.changeState(newcomer, identity.StateActive)
+	}
+	n.scheduler.RunFor(3 * time.Second)
+	for index, service := range n.services {
+		if index != 11 && !service.GetLocalState().MayLackTombstones {
+			t.Fatalf("member %d has MayLackTombstones = false without the table of member 11, expected true", index)
+		}
+	}
+	return n, backup
+}
+
+func TestJoinsAfterAnOutageLeaveASourceOfTombstones(t *testing.T) {
+	for name, endPause := range map[string]func(n *testNetwork){
+		"the paused member resumes": func(n *testNetwork) { n.processes[11].Resume() },
+		"every member loses power": func(n *testNetwork) {
+			for index := range n.services {
+				n.restartAfterPowerLoss(index)
+			}
+		},
+		"2 members are emptied": func(n *testNetwork) {
+			n.restartWithDisk(0, memfs.New(1))
+			n.restartWithDisk(11, memfs.New(1))
+		},
+		"the paused member is evicted": func(n *testNetwork) {
+			n.scheduler.RunFor(3 * n.file.DepartureTimeout())
+			n.services = slices.Delete(n.services, 11, 12)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := activateWithoutSource(t)
+			endPause(n)
+			n.expectTombstoneSources(true)
+		})
+	}
+}
+
+func (n *testNetwork) restartWithDisk(index int, disk *memfs.FS) {
+	n.processes[index].Crash()
+	n.disks[index] = disk
+	n.startMember(index)
+}
+
+// The third lost table is a founder's or a newcomer's, whose member restarts once more before the others can copy every table.
+func TestCopyOfEveryTableDoesNotRepairThreeLosses(t *testing.T) {
+	for name, isRestored := range map[string]bool{"a founder is emptied": false, "a newcomer is restored": true} {
+		t.Run(name, func(t *testing.T) {
+			n, disk := activateWithoutSource(t)
+			index := 14
+			if !isRestored {
+				index, disk = 2, memfs.New(1)
+			}
+			n.restartWithDisk(0, memfs.New(1))
+			n.restartWithDisk(1, memfs.New(1))
+			n.restartWithDisk(index, disk)
+			n.scheduler.RunFor(2 * time.Second)
+			n.restartAfterPowerLoss(index)
+			n.processes[11].Resume()
+			n.expectTombstoneSources(false)
+		})
+	}
 }

@@ -117,6 +117,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.localState.Store(&LocalState{
 		MayLackTombstones: saved.MayLackTombstones || isTableLost, missedActivations: saved.MissedActivations,
+		hasLostTable: saved.HasLostTable || s.tableState == lifecycle.TableLost,
 
 		View: view, Ledger: ledger, IntactSince: s.runtime.Now(), Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && view.Self.GetState() == identity.StateActive,

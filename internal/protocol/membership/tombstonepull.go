@@ -85,6 +85,11 @@ func (p *tombstonePuller) finishTombstoneRestore() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.views.flushView()
+	p.clearMissingTombstones()
+}
+
+// clearMissingTombstones requires mutex, and a view with every tombstone of the table.
+func (p *tombstonePuller) clearMissingTombstones() {
 	p.publisher.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones, localState.missedActivations = false, nil })
 	p.publisher.state.noteChange()
 }

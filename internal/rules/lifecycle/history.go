@@ -24,6 +24,28 @@ func IsActivation(member, previous *identity.Member) bool {
 // IsOutdated reports whether the table may lack a distant eviction. It takes more activations than dishonest members can feign.
 func (m MissedActivations) IsOutdated() bool { return len(m) >= quorum.Intersecting }
 
+// CopiedTables has each member whose table a node has copied, and whether that table was intact: not known to be lost or restored.
+type CopiedTables map[placement.Position]bool
+
+// IsRepairedBy reports whether an outdated table has every tombstone after copied. Each of present may be the last with a tombstone.
+// A lost table may have had one too, and so may a missed member that has departed. Those count like missed activations.
+func (m MissedActivations) IsRepairedBy(copied CopiedTables, present []*identity.Member) bool {
+	positions := slices.Clone(m)
+	for _, member := range present {
+		if _, isCopied := copied[member.Position()]; !isCopied {
+			return false
+		}
+		positions = append(positions, member.Position())
+	}
+	var unavailable MissedActivations
+	for _, position := range positions {
+		if !copied[position] {
+			unavailable = unavailable.Add(position)
+		}
+	}
+	return !unavailable.IsOutdated()
+}
+
 // Add returns m with position. Only the latest result may be extended again.
 func (m MissedActivations) Add(position placement.Position) MissedActivations {
 	if !m.IsOutdated() && slices.Contains(m, position) { // Above that limit, a duplicate changes no result.

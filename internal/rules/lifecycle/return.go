@@ -38,3 +38,8 @@ func AdoptRecord(own, received *identity.Member) *identity.Member {
 	evicted.Evictions = received.Evictions
 	return &evicted
 }
+
+// IsEvictionOf reports whether adopted, a result of AdoptRecord, only evicts own. Any other record is from another process.
+func IsEvictionOf(own, adopted *identity.Member) bool {
+	return len(adopted.Evictions) > 0 && adopted.Incarnation == own.Incarnation && adopted.Sequence == own.Sequence
+}

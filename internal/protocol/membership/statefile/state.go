@@ -111,6 +111,8 @@ type State struct {
 	MayLackTombstones bool `cbor:"51,keyasint,omitempty"`
 	// MissedActivations is a lifecycle.MissedActivations, and optional in the same way.
 	MissedActivations []placement.Position `cbor:"57,keyasint,omitempty"`
+	// HasLostTable is that of membership.LocalState, and optional in the same way.
+	HasLostTable bool `cbor:"58,keyasint,omitempty"`
 }
 
 type version2Grantee struct {

@@ -1,0 +1,15 @@
+# Joins after an outage left no source of tombstones
+
+- **Found by** a model that did not write the code, on real processes. It was a regression of [the list of missed activations](tombstones-given-up.md#a-table-with-the-later-joiners-passed-for-an-intact-one).
+- **Symptom.** Every lease lapsed, one member stayed hung, and 3 newcomers became active during the first round of heartbeats. After the next crash of a group, unwritten keys got 503 for good, although no disk was lost.
+- **Cause.** No table was current yet, so every member listed the 3 activations, and the newcomers met no source. Each side then waited for the other.
+- **Fix.** An outdated node without a source copies the table of every present member. It stops at a source, if there is one beyond its panel.
+  Otherwise it becomes one, unless 3 members have lost their tables or are listed and have departed (`lifecycle.MissedActivations.IsRepairedBy`).
+  A saved flag tells a lost table from a newcomer's. It is set by a start without the table, and by the adoption of a later own record, which shows a restore.
+- **Argument.** The node ends with every tombstone that any present member has. A distant eviction lies behind 8 later activations, all on its list. At most 2 of those members are unavailable and 2 lie, so 4 honest ones know of no loss.
+  They lack the tombstone only if every table with it, but for 2, was rolled back or gone before they became active. The rolled-back tables would have been sources without those joins: the limit of [snapshots of one time](outdated-view.md#snapshots-of-one-time).
+- **Rejected, by reading.** A newcomer that waits for a source needs a timeout, or one dishonest member stops all joins, and the bug returns after that timeout.
+  Not counting a joiner that the node has seen joining fails after a second power loss, and for joiners that are restored too.
+- **Tests.** `TestJoinsAfterAnOutageLeaveASourceOfTombstones`, `TestCopyOfEveryTableDoesNotRepairThreeLosses`, `TestRepairNeedsEveryPresentTable`. Each has a mutation.
+- **Cost.** One optional field in the heartbeat reply and in the saved state. While no source exists, each outdated node compares its table with every member's, at most once in a heartbeat interval.
+  Rule 3 waits until a silent member answers or is evicted. With 3 tables lost before then, only a forced recovery ends the wait.
