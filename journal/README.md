@@ -583,6 +583,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [After a recovery, the search for holders ended at 64 founders](bugs/recovery-search-radius.md)
 - [A table counted as current without the tombstones](bugs/tombstones-given-up.md)
 - [Joins after an outage left no source of tombstones](bugs/joins-leave-no-tombstone-source.md)
+- [The checker excused two kinds of late eviction](bugs/checker-excuses-late-evictions.md)
 - [K130: a lagging node received each member record many times](bugs/k130-repeated-member-records.md)
 - [K130 and K134: the summaries, steps and waits of a wave of arrivals](bugs/k130-summaries-in-a-wave.md)
 - [K131: background work does not yield the processor](bugs/k131-background-work-keeps-the-processor.md)

@@ -43,16 +43,16 @@ func (o *observer) fetchVotersMembers(ctx context.Context, random *rand.Rand) ([
 	return members, err == nil
 }
 
-// isAwaitingEviction reports whether node is destroyed, and may have been in the groups at or after since.
+// isAwaitingEviction reports whether node is destroyed, was still listed after its eviction was due, and may have been in the groups at or after since.
 func (t *timeline) isAwaitingEviction(node Hash, since time.Time) bool {
 	eviction, isDestroyed := t.evictions[node]
-	return isDestroyed && eviction.End.After(since)
+	return isDestroyed && t.hasDeparted(node, eviction.Start.Add(-t.header.getReclaimTimeout()-time.Nanosecond)) && eviction.End.After(since)
 }
 
-// countOtherMembers returns the number of members other than subject at now, without those that are destroyed.
-func (t *timeline) countOtherMembers(subject Hash, now time.Time) (count int) {
+// countOtherMembers returns the number of members other than subject at now. A destroyed one counts only if it was still listed at listedAt.
+func (t *timeline) countOtherMembers(subject Hash, now, listedAt time.Time) (count int) {
 	for position, node := range t.nodes {
-		if position != subject && !node.JoinedAt.After(now) && !t.hasDeparted(position, now) {
+		if position != subject && !node.JoinedAt.After(now) && (!t.hasDeparted(position, now) || !t.evictions[position].Start.Before(listedAt)) {
 			count++
 		}
 	}
@@ -71,7 +71,7 @@ func (j *judge) checkEvictions() {
 			longestDelay = max(longestDelay, eviction.Start.Sub(fault.Start))
 			deadline := fault.Start.Add(j.header.getReclaimTimeout())
 			// Newcomers that complete the group get the same time.
-			otherCount := max(j.countOtherMembers(node, deadline), j.countOtherMembers(node, eviction.Start.Add(-j.header.getReclaimTimeout())))
+			otherCount := max(j.countOtherMembers(node, deadline, deadline), j.countOtherMembers(node, eviction.Start.Add(-j.header.getReclaimTimeout()), eviction.Start))
 			if isLate := deadline.Before(eviction.Start); isLate && otherCount < groupSize {
 				j.report.countUnjudged(promiseCatchUp)
 			} else if j.report.countCheck(promiseCatchUp, isLate) {

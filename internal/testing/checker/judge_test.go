@@ -288,6 +288,11 @@ func TestJudge(t *testing.T) {
 		{"late eviction with too few signers", func(r *testRun) { r.evictLate(84); r.addFault(EffectPaused, 60, 65, r.nodes[7:]...) }, "P7"},
 		{"late eviction after the signers' return", func(r *testRun) { r.evictLate(99); r.addFault(EffectPaused, 60, 65, r.nodes[7:]...) }, "P7"},
 		{"successor votes without the record after the eviction", func(r *testRun) { r.evictLate(74); r.returnSuccessor() }, "P7"},
+		{"successor votes without the record while no poll succeeds", func(r *testRun) {
+			r.evictLate(95)
+			r.Evictions[0].Interval = getTestInterval(73, 95)
+			r.returnSuccessor()
+		}, "P7"},
 		{"member that never votes", func(r *testRun) { r.Settlement.NotVoting = r.nodes[1:2] }, "P7"},
 		{"wiped member that never catches up", func(r *testRun) { r.getFinalDisk(2).Keys = nil; r.addFault(EffectDataLost, 85, 86, r.nodes[2]) }, "P7"},
 	} {
@@ -316,6 +321,21 @@ func TestSuccessorIsNotAccusedBeforeALateEviction(t *testing.T) {
 		run.returnSuccessor()
 		if report := Judge(run.History, run.logs, 0); report.Verdicts[promiseCatchUp].ViolationCount != expected {
 			t.Errorf("with an eviction at second %v, expected %d violations of P7:\n%s", evictedAt, expected, report)
+		}
+	}
+}
+
+// Of 10 nodes, 4 are destroyed at second 44. Only 3 evictions leave a group of members.
+func TestLateEvictionBesideOtherLosses(t *testing.T) {
+	for othersEvictedAt, expected := range map[float64]int{70: 0, 95: 4} {
+		run := newTestRun()
+		run.evictLate(95)
+		for _, index := range []int{6, 8, 9} {
+			run.Faults = append(run.Faults, Fault{Interval: Interval{getTestTime(44), endOfTime}, Effect: EffectDeparted, Nodes: run.nodes[index : index+1]})
+			run.Evictions = append(run.Evictions, Eviction{Interval: getTestInterval(othersEvictedAt-1, othersEvictedAt), Node: run.nodes[index]})
+		}
+		if report := Judge(run.History, run.logs, 0); report.Verdicts[promiseCatchUp].ViolationCount != expected {
+			t.Errorf("with 3 evictions at second %v, expected %d violations of P7:\n%s", othersEvictedAt, expected, report)
 		}
 	}
 }
