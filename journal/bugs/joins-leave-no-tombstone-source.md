@@ -13,3 +13,9 @@
 - **Tests.** `TestJoinsAfterAnOutageLeaveASourceOfTombstones`, `TestCopyOfEveryTableDoesNotRepairThreeLosses`, `TestRepairNeedsEveryPresentTable`. Each has a mutation.
 - **Cost.** One optional field in the heartbeat reply and in the saved state. While no source exists, each outdated node compares its table with every member's, at most once in a heartbeat interval.
   Rule 3 waits until a silent member answers or is evicted. With 3 tables lost before then, only a forced recovery ends the wait.
+
+## A member without a lease passed for a source
+
+- **Found by** the same model, as a lead. No false 404 was obtained from it.
+- **Cause.** A table stayed current from the lapse of a lease until the next one, although its member heard of no eviction in between.
+- **Fix.** A heartbeat reply offers the tombstones only under a lease. `TestSourceOfTombstonesNeedsALeaseAndACurrentTable` has a mutation.

@@ -18,9 +18,12 @@ func init() {
 		}},
 		{"every established table is a source", outdated, []edit{
 			{"protocol/membership/merge.go", "if lifecycle.IsActivation(", "if false && lifecycle.IsActivation("},
-			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone()", "localState.MayLackTombstones"},
+			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone() || !localState.HasLease(now)", "localState.MayLackTombstones"},
 		}},
-		{"a table that is not current is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{
+		{"a member without a lease is a source", detectBy("TestSourceOfTombstonesNeedsALeaseAndACurrentTable"), []edit{
+			{"protocol/membership/grantor.go", "Tombstone() || !localState.HasLease(now)", "Tombstone()"},
+		}},
+		{"a table that is not current is a source", detectBy("TestSourceOfTombstonesNeedsALeaseAndACurrentTable"), []edit{
 			{"protocol/membership/grantor.go", "!localState.hasEveryTombstone()", "localState.MayLackTombstones"},
 		}},
 		{"the activation of a known joiner is not missed", detectBy("TestTableWithTheLaterJoinersIsNoSourceOfTombstones"), []edit{

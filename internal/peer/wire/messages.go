@@ -68,7 +68,7 @@ type HeartbeatReply struct {
 	Testimony uint8
 	// HangDuration qualifies DiskFailed, as in lease.DiskReport.
 	HangDuration time.Duration
-	// MayLackTombstones is that of the replier's membership.LocalState, and also true until its table is current.
+	// MayLackTombstones is that of the replier's membership.LocalState, and also true without a lease or a current table.
 	MayLackTombstones bool
 	// ReachedCount of the PanelSize members of the replier's own panel have answered its latest heartbeats. Both are 0 before its first round.
 	ReachedCount, PanelSize uint8

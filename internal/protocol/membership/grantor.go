@@ -92,7 +92,7 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 	g.mutex.Lock()
 	reply.TombstoneDigest, reply.IsTableEstablished = g.directory.table.GetTombstoneDigest(), g.directory.tableState == lifecycle.TableEstablished
 	localState, now := g.publisher.GetLocalState(), g.runtime.Now()
-	reply.StatementDigest, reply.MayLackTombstones = g.features.GetSet().GetDigest(), !localState.hasEveryTombstone()
+	reply.StatementDigest, reply.MayLackTombstones = g.features.GetSet().GetDigest(), !localState.hasEveryTombstone() || !localState.HasLease(now)
 	if request.NotaryDigest != g.notaries.ComputeDigest() {
 		reply.NotaryCheckpoints = g.notaries.ListCheckpoints()
 	}

@@ -225,3 +225,21 @@ func TestCopyOfEveryTableDoesNotRepairThreeLosses(t *testing.T) {
 		})
 	}
 }
+
+// Without a lease a member hears of no eviction, for any length of time.
+func TestSourceOfTombstonesNeedsALeaseAndACurrentTable(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	n.expectTombstoneSources(true)
+	if n.sendHeartbeat(1, 0).MayLackTombstones {
+		t.Fatal("member 0 is no source with a lease and a current table")
+	}
+	n.services[2].updateLocalState(func(localState *LocalState) { localState.IsTableCurrent = false })
+	if !n.sendHeartbeat(1, 2).MayLackTombstones {
+		t.Error("member 2 is a source with IsTableCurrent = false")
+	}
+	n.isolate(0)
+	n.scheduler.RunFor(n.file.LeaseDuration() + time.Second)
+	if n.expectLeases("after the isolation", 0, 1, false); !n.sendHeartbeat(1, 0).MayLackTombstones {
+		t.Error("member 0 is a source without a lease")
+	}
+}
