@@ -79,6 +79,7 @@ One member was never evicted, in every build. The run on 1,000 nodes was not rep
   - The checker reported 51 violations of P7. In all 12 that it prints, as in the 12 of the first run, the node was eighth behind a destroyed member that was not evicted yet. P1 to P6 held.
   - One newcomer stayed joining for 249 s, against a limit of 240 and a median of 25. With over 4 silent members it needs every affected one in one round. Above 200 members it may omit a silent subject; allowing that here contradicts `TestActivationNeedsTheAffectedMembersOrAllButFive`, and was not kept.
   - Both runs had 7 cores of a busy machine. The only run that has passed preceded the fix for retirements.
+- **At 5126687b,** on 5 cores shared with other tests, all 45 evictions took 21 to 49 s, against a limit of 60. That run has no verdict: after the kill of 33 nodes, one took 250 s to become active again, against a limit of 240, with a lapsed lease and a warning of overload. It was then stopped.
 
 ### Confirmations were discarded at each retry
 
