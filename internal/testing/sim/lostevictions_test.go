@@ -73,7 +73,6 @@ func TestIntactReturnersHideNoRecordOfTheirSuccessors(t *testing.T) {
 // restoreBesideStoppedHolder has the members in evicted evicted after exclude, and saves tracked on holder, which then stays stopped.
 // The members in restored start from snapshots that precede those evictions, so no table shows that holder was in the group.
 func (f *guardFixture) restoreBesideStoppedHolder(tracked *trackedRecord, holder *member, evicted, restored []*member, exclude func()) {
-	f.sleep(settleDuration)
 	snapshots := map[*member]*memfs.FS{}
 	for _, m := range restored {
 		snapshots[m] = m.disk.fs.CloneDurable()
@@ -124,6 +123,7 @@ func TestIntactReturnersHideNoEvictedSuccessor(t *testing.T) {
 		f.sleep(f.networkFile.DepartureTimeout())
 		f.isolateMembers(returners)
 		f.waitForEvictions(holder, returners)
+		f.sleep(settleDuration)
 		f.restoreBesideStoppedHolder(tracked, holder, isolated, nearest[len(isolated):], func() { f.isolateMembers(isolated) })
 		f.removeFilters()
 		f.requireUnavailable(tracked)
