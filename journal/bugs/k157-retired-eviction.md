@@ -35,3 +35,12 @@
 - **Limits.** A fetch that is interrupted between the network logs and the markers misses the return, and a kept copy of the earlier leave passes for the last. `verify` still counts the lost deletions. To require a higher incarnation would accuse a leaver whose notaries were down during the earlier fetch.
 - **Cost.** Every fetch with a retired node reads the network logs.
 - **Test.** `TestReturnOfARetiredNodeOutdatesItsMarker`.
+
+## A bug of that fix: a returning notary recorded a leave as an eviction
+
+- **Found by** a model that did not write the fix, on real processes with 30 ms added to each fsync.
+- **Symptom.** A notary was down while a member left, lost its kept copies and was retired. After its return, the fetch and both verifiers exited 0.
+- **Cause.** A returner replaces each retired member of its old table by a placeholder eviction, and removes that only after any running save. The notary got its lease meanwhile, and signed the placeholder with the latest date. The gateway's member list and the audit's comparison of tables could show it too.
+- **Fix.** `ListMembers`, which all three read, omits the tombstones that the snapshot retires.
+- **Cost.** One lookup in the snapshot for each tombstone of a listing.
+- **Test.** `TestPlaceholderOfARemovalIsNotListed`.

@@ -64,6 +64,9 @@ func init() {
 		{"strict audit accepts a loss", detectByTest("storage/prunelog", "TestAcceptedLossExcusesOnlyEarlierNetworkLogs"), []edit{
 			{verify, "options.AcceptedLosses = nil", ""},
 		}},
+		{"placeholder of a removal is listed", detectByTest("protocol/membership", "TestPlaceholderOfARemovalIsNotListed"), []edit{
+			{"protocol/membership/directory.go", "d.table.IsRetiredTombstone(member, d.position)", "false"},
+		}},
 		{"held head is not forwarded", detectByTest("testing/sim", "TestCrashOfAPrunerKeepsGroupsVerified"), []edit{
 			{"server/notary/heldheads.go", "c.addHead(&relayedHead{request: &request, done: runtime.NewSignal()})", ""},
 		}},

@@ -262,11 +262,12 @@ func (d *memberDirectory) findByVersion(version wire.Version) *identity.Member {
 	return cmp.Or(d.table.FindVersion(version), d.table.FindRevokedRecord(version), d.table.FindSuccessor(version))
 }
 
-// ListMembers returns every record, in ascending order of position.
+// ListMembers returns the records in ascending order of position. It omits the retired tombstones that await their removal,
+// because the placeholder of retirer.confirmRemovals would pass for an eviction, although its member may have left.
 func (d *memberDirectory) ListMembers() []*identity.Member {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return slices.Clone(d.table.Members)
+	return slices.DeleteFunc(slices.Clone(d.table.Members), func(member *identity.Member) bool { return d.table.IsRetiredTombstone(member, d.position) })
 }
 
 // findOtherPosition returns a present record that has the node's key and another position, or nil. The caller holds mutex.

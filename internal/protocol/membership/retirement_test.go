@@ -119,6 +119,21 @@ func TestRetiredMemberStaysForgotten(t *testing.T) {
 	n.expectForgotten("after a restart without the statements", 1, 11)
 }
 
+// A save can delay the removal of the placeholder, while notaries and gateways already read the table.
+func TestPlaceholderOfARemovalIsNotListed(t *testing.T) {
+	n := startTestNetwork(t, 12)
+	n.retireFirstMembers(1)
+	service, placeholder := n.services[1], n.file.Founders[0]
+	placeholder.Evictions = make([]identity.EvictionVote, 1)
+	service.storeMembers([]*identity.Member{&placeholder}, originHistory)
+	if service.FindMember(placeholder.Position()) == nil {
+		t.Fatal("the table lacks the placeholder")
+	}
+	if members := service.ListMembers(); len(members) != 11 {
+		t.Errorf("ListMembers() has %d records, expected the 11 present ones", len(members))
+	}
+}
+
 func TestNewcomerAndEmptyDiskDropRetiredFounders(t *testing.T) {
 	n := startTestNetwork(t, 14)
 	n.retireFirstMembers(3)

@@ -74,10 +74,15 @@ func (t *Table) Export() *retirement.Table {
 	return exported
 }
 
+// IsRetiredTombstone reports whether RemoveRetiredTombstones removes member.
+func (t *Table) IsRetiredTombstone(member *identity.Member, self placement.Position) bool {
+	return !member.IsPresent() && member.Position() != self && t.Retirement.Snapshot.Retires(GetTenure(member))
+}
+
 // RemoveRetiredTombstones keeps that of self, and returns the number of the others.
 func (t *Table) RemoveRetiredTombstones(self placement.Position) (count int) {
 	for _, member := range t.Members {
-		if position := member.Position(); !member.IsPresent() && position != self && t.Retirement.Snapshot.Retires(GetTenure(member)) {
+		if position := member.Position(); t.IsRetiredTombstone(member, self) {
 			version := ComputeTombstoneVersion(member)
 			delete(t.entries, position)
 			delete(t.tombstoneByVersion, version)
