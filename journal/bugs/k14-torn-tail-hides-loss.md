@@ -74,7 +74,8 @@ If the end cannot be written, as on a full btrfs, the catalog is flushed in its 
 
 On whole nodes, `bench upload --size 4KiB --clients 128` with 12 nodes on 3 saturated cores and that disk saved 3,134, 3,346 and 3,145 uploads/s without it, and 2,633, 2,988 and 2,642 with it, in alternating runs. The median rose from 35 to 38 ms to 40 to 45 ms.
 
-So a single upload waits for two fsyncs instead of one, and the peak rate falls by 11 to 17%. A hard disk, and a disk at its limit of operations, were not measured. `sync_ends = false` restores the old behaviour. No format changes.
+So a single upload waits for two fsyncs instead of one, and the peak rate falls by 11 to 17%. **On a disk at its limit of operations it halves.** A tester capped each node at 60 writes a second: 32 clients saved 164 and 162 uploads/s instead of 318 and 326, with a median of 198 ms instead of 99, and one client 15 instead of 30.
+The target network's peak is 2.6 copies a second for each node. On a dedicated VM with 32 cores, three alternating runs of `bench upload` gave 22,467, 20,956 and 23,422 uploads of 4 KiB a second, against 15,822, 20,104 and 23,760 with aa26e3ce. Proofs on a hard disk were not measured. `sync_ends = false` restores the old behaviour. No format changes.
 
 **Limit.** A device that drops both synced writes leaves the disk of an earlier time, which is a restore and no damage. Every start after a power loss is already treated as one.
 

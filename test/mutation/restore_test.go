@@ -36,6 +36,9 @@ func init() {
 		{"end of an upload is not recorded", detectByTest("storage/store", "TestLossOfTheLastUploadAfterAKillIsReported"), []edit{
 			{"storage/store/lane.go", "l.recordEnd()", ""},
 		}},
+		{"a copied segment is not synced", detectByTest("storage/store", "TestStartSyncsACopiedSegment"), []edit{
+			{"storage/store/recover.go", "(!isSealed || !isKnownFile)", "(!isSealed || !isKnownFile && false)"},
+		}},
 		{"end of an upload is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
 			{"storage/store/lane.go", "err = l.store.syncEnds()", ""},
 		}},

@@ -287,8 +287,8 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 		l.mutex.Unlock()
 	}
 	_, isSealed := l.parser.findFooter(size)
-	if !isSealed && l.isWritable {
-		// After a kill, entries may be only in the page cache. A footer shows that an earlier fsync covered them.
+	if isKnownFile := info.ComputeStamp() == l.logContent.stamps[loaded.salt]; l.isWritable && (!isSealed || !isKnownFile) {
+		// After a kill, entries may be only in the page cache. A footer shows that an earlier fsync covered them, unless the file is a copy.
 		if err := l.disk.sync(file); err != nil {
 			return err
 		}
