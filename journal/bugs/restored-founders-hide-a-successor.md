@@ -22,4 +22,4 @@ The same script with 6 evicted founders and empty disks in place of backups gave
 ## Names behind the search radius
 
 Rule 3 [disregards a named eviction](k138-newcomer-names-the-founders.md) behind 7 founders or covered activations, unless any source lists it as nearby. That stays, by reading only.
-If the name is true, the table of the source that gives it has the evictions of 8 nearer members, and their returns or replacements. The asker would need the named member's eviction without those records, as in the middle of a table's synchronization. No test has tried that.
+If the name is true, the table of the source that gives it has a later record of one of those 7. The asker would need the named member's eviction without that record, as in the middle of a table's synchronization. No test has tried that.
