@@ -44,3 +44,14 @@
 - **Fix.** `ListMembers`, which all three read, omits the tombstones that the snapshot retires.
 - **Cost.** One lookup in the snapshot for each tombstone of a listing.
 - **Test.** `TestPlaceholderOfARemovalIsNotListed`.
+
+## Another: a returning notary's stale entry passed for a return
+
+- **Found by** the same model, on real processes.
+- **Symptom.** Every later fetch reported a discarded log for an evicted member, although two notaries had recorded the eviction.
+- **Cause.** The third got its lease before the tombstone, and started its log with the member active. A snapshot removed the tombstone before its next checkpoint, so that entry stayed the last observation.
+- **Fix.** A notary starts a log only once it has its panel's tables, or has held its lease for *T*/4, because one panel member can withhold its table.
+- **Rejected.** To record tombstones between checkpoints leaves the stale entry, which is still the last if the notary stops, or gets the snapshot first.
+- **Cost.** The first log of a lease starts later by one exchange of tables, and by at most *T*/2.
+- **Limit.** A notary that gets no table for *T*/4 still signs its old one.
+- **Test.** `TestReturningNotaryLogsNoEvictedMemberAsActive`.

@@ -67,6 +67,9 @@ func init() {
 		{"placeholder of a removal is listed", detectByTest("protocol/membership", "TestPlaceholderOfARemovalIsNotListed"), []edit{
 			{"protocol/membership/directory.go", "d.table.IsRetiredTombstone(member, d.position)", "false"},
 		}},
+		{"notary logs a stale table", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
+			{"server/notary/recorder.go", "return localState.IsTableCurrent ||", "return true ||"},
+		}},
 		{"held head is not forwarded", detectByTest("testing/sim", "TestCrashOfAPrunerKeepsGroupsVerified"), []edit{
 			{"server/notary/heldheads.go", "c.addHead(&relayedHead{request: &request, done: runtime.NewSignal()})", ""},
 		}},

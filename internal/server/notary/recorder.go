@@ -77,9 +77,9 @@ func (r *Recorder) run() {
 	changed := r.config.Membership.Subscribe()
 	for r.isNotary() {
 		r.writeLock.Lock()
-		hasLease := r.updateLog()
+		mayAttest := r.updateLog()
 		r.writeLock.Unlock()
-		if hasLease {
+		if mayAttest {
 			r.recordArrivalsUntil(r.config.Runtime.Now().Add(r.getInterval()), changed)
 		} else {
 			changed.Wait(r.getInterval())
@@ -190,10 +190,16 @@ func (r *Recorder) Resume() {
 	r.isSuspended = false
 }
 
-// updateLog writes a checkpoint if the node has a lease and one is due. The caller holds writeLock.
-func (r *Recorder) updateLog() (hasLease bool) {
-	now, tolerance := r.config.Runtime.Now(), r.config.Network.DepartureTimeout()
-	if !r.config.Membership.GetLocalState().HasLease(now) {
+// mayStartLog reports whether a node with a lease may sign its whole table with the date now. A lease precedes the departures that
+// the node has missed, and an entry from before them would pass for a return. One panel member can withhold its table for longer than timeout.
+func mayStartLog(localState *membership.LocalState, now sched.Instant, timeout time.Duration) bool {
+	return localState.IsTableCurrent || now.Sub(localState.LeasedAt) >= timeout
+}
+
+// updateLog writes a checkpoint if the node may attest and one is due. The caller holds writeLock.
+func (r *Recorder) updateLog() (mayAttest bool) {
+	now, tolerance, localState := r.config.Runtime.Now(), r.config.Network.DepartureTimeout(), r.config.Membership.GetLocalState()
+	if !localState.HasLease(now) {
 		return false
 	}
 	if r.isSuspended {
@@ -202,6 +208,9 @@ func (r *Recorder) updateLog() (hasLease bool) {
 	}
 	var spaceErr error
 	if r.current == nil || !r.current.canContinue(now, tolerance) {
+		if !mayStartLog(localState, now, r.getInterval()) {
+			return false
+		}
 		var maxSize int64
 		r.space.removeExpiredLogs(now)
 		if maxSize, spaceErr = r.space.getMaxLogSize(); spaceErr != nil && !r.space.isDateLogDue(r.config.Runtime.WallTime()) {

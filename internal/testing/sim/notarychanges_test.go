@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/health"
@@ -117,6 +118,33 @@ func TestRollingRestartOfNotariesKeepsGroupsVerified(t *testing.T) {
 			f.sleep(300 * time.Millisecond)
 		}
 		f.requireAllGroupsVerified()
+	})
+}
+
+// A snapshot can remove the tombstone before the notary's next checkpoint, and auditors would take an active entry for a return.
+func TestReturningNotaryLogsNoEvictedMemberAsActive(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "eviction during the outage", guardMemberCount, func(f *guardFixture) {
+		notary, evicted := f.members[0], f.members[guardMemberCount/2]
+		f.stopCleanly(notary)
+		f.stopNode(evicted, false)
+		f.sleep(3 * f.networkFile.DepartureTimeout())
+		f.require(f.getKnownState(f.members[1], evicted) == identity.StateDeparted, "%v is not evicted", evicted)
+		earlierPaths := listFiles(notary.disk.fs.CloneDurable(), networklog.Directory)
+		f.startNode(notary)
+		f.sleep(f.networkFile.DepartureTimeout())
+		durable := notary.disk.fs.CloneDurable()
+		var states []networklog.State
+		for _, name := range listFiles(durable, networklog.Directory) {
+			content, _ := vfs.ReadFile(durable, name)
+			for position, state := range networklog.WalkStates(content) {
+				if position == evicted.certificate.Position && !slices.Contains(earlierPaths, name) {
+					states = append(states, state)
+				}
+			}
+		}
+		expected := []networklog.State{networklog.StateAbsent, networklog.StateAbsent}
+		f.require(slices.Equal(states, expected), "the new log has the states %v for %v, expected %v", states, evicted, expected)
 	})
 }
 
