@@ -18,6 +18,13 @@
 | Send the head before its fsync | A power loss would make an honest member fail audits. |
 | Accept stale proofs of an evicted pruner if its group is right both at the proofs and at the head | It verifies proofs of any age, and fails wherever the group has changed meanwhile. |
 
+## A clean stop dropped the held heads
+
+- **Found by** a model that did not write the fix, on real processes: a pruner was killed, and the notaries were restarted one at a time. The checker excused that.
+- **Fix.** A clean stop and a leave forward the unreported heads and the open batch, before a notary ends its log, and refuse to hold more. The checker no longer requires one notary to run throughout.
+- **Cost.** Up to 1 s of a stop or leave, if the node has such a head and a notary is silent.
+- **Tests.** `TestHeldHeadSurvivesACleanStopOrALeave`, and the judge's "killed pruner after a rolling restart".
+
 ## Still open
 
 A crash between the outcome's fsync and the arrival of the request, or a failure of both the pruner and the holder. Only a deletion that waits for another member would exclude the first. `TestKnownBugCrashBeforeAHeadIsHeldLeavesGroupsUnverified` shows it.

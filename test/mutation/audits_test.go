@@ -70,8 +70,11 @@ func init() {
 		{"notary logs a stale table", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
 			{"server/notary/recorder.go", "return localState.IsTableCurrent ||", "return true ||"},
 		}},
+		{"clean stop drops the held heads", detectByTest("testing/sim", "TestHeldHeadSurvivesACleanStopOrALeave/restart of notaries"), []edit{
+			{"server/node/stop.go", "n.notary.Collector.Close()", ""},
+		}},
 		{"held head is not forwarded", detectByTest("testing/sim", "TestCrashOfAPrunerKeepsGroupsVerified"), []edit{
-			{"server/notary/heldheads.go", "c.addHead(&relayedHead{request: &request, done: runtime.NewSignal()})", ""},
+			{"server/notary/heldheads.go", "c.forwardHead(held.signed)", ""},
 		}},
 		{"report releases no held head", detectByTest("testing/sim", "TestReportedHeadIsNotForwardedAgain"), []edit{
 			{"server/notary/heldheads.go", "held.isReported = true", ""},

@@ -108,6 +108,7 @@ func (n *Node) runLeave() {
 				n.config.Logger.Warn("cannot save the member table", "error", err)
 			}
 			n.membership.AnnounceSelf()
+			n.notary.Collector.Close()
 			n.notary.Reporter.Flush()
 			n.departed.Notify()
 			return

@@ -18,6 +18,7 @@ func (n *Node) Stop() error {
 	sealer := n.membership.GetSealer()
 	n.store.BeginStop()                                                  // The fsyncs below would otherwise compete with a queue of uploads.
 	n.checkpoints.SaveCheckpoints(n.membership.GetLocalState().Retained) // The next start may stay unconfirmed.
+	n.notary.Collector.Close()
 	n.notary.EndLog()
 	sealer.EndVotes()
 	n.replication.Replica.Store.RefusePuts(n.runtime)

@@ -60,12 +60,14 @@ type Collector struct {
 	// open is the batch that takes further heads, or nil.
 	open *headBatch
 	held map[identity.PublicKey]*heldHead
+	// isClosed is set by Close.
+	isClosed bool
 }
 
 type headBatch struct {
 	heads []*relayedHead
-	// due ends the wait for further heads.
-	due sched.Signal
+	// due ends the wait for further heads, and done is notified once the notaries have answered or timed out.
+	due, done sched.Signal
 }
 
 type relayedHead struct {
@@ -95,7 +97,7 @@ func (c *Collector) addHead(head *relayedHead) (isAdded bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.open == nil {
-		batch := &headBatch{due: c.config.Runtime.NewSignal()}
+		batch := &headBatch{due: c.config.Runtime.NewSignal(), done: c.config.Runtime.NewSignal()}
 		c.open = batch
 		c.config.Runtime.Go(func() { c.forwardBatch(batch) })
 	}
@@ -119,7 +121,9 @@ func (c *Collector) addHead(head *relayedHead) (isAdded bool) {
 func (c *Collector) forwardBatch(batch *headBatch) {
 	batch.due.Wait(c.config.getBatchDelay())
 	c.mutex.Lock()
-	c.open = nil
+	if c.open == batch {
+		c.open = nil
+	}
 	c.mutex.Unlock()
 
 	replies, sent := sched.NewQueue[rpc.Reply](c.config.Runtime), map[*identity.Member][]*relayedHead{}
@@ -150,4 +154,5 @@ func (c *Collector) forwardBatch(batch *headBatch) {
 	for _, head := range batch.heads {
 		head.done.Notify()
 	}
+	batch.done.Notify()
 }

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -27,6 +28,9 @@ func (c *Collector) HandleHold(sender *identity.Member, signed *proof.SignedHead
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isClosed {
+		return wire.StatusRefused.NewReply()
+	}
 	held := c.held[signed.Member]
 	if held == nil {
 		held = &heldHead{isReported: true}
@@ -64,13 +68,52 @@ func (c *Collector) forwardWhenDue(held *heldHead) {
 		c.mutex.Lock()
 	}
 	delete(c.held, held.signed.Member)
+	isReported := held.isReported
 	c.mutex.Unlock()
-	if held.isReported {
-		return
+	if !isReported {
+		c.forwardHead(held.signed)
 	}
-	request := wire.RelayHead{Head: held.signed}
+}
+
+// forwardHead adds signed to the open batch, for every notary.
+func (c *Collector) forwardHead(signed proof.SignedHead) (isAdded bool) {
+	request := wire.RelayHead{Head: signed}
 	for _, notary := range c.config.listPresentNotaries() {
 		request.Notaries = append(request.Notaries, notary.Certificate.PublicKey)
 	}
-	c.addHead(&relayedHead{request: &request, done: runtime.NewSignal()})
+	return c.addHead(&relayedHead{request: &request, done: c.config.Runtime.NewSignal()})
+}
+
+// Close precedes a clean stop or the end of a leave. It refuses to hold further heads, passes on the unreported ones with the open batch,
+// and waits for the notaries for at most flushTimeout.
+func (c *Collector) Close() {
+	var unreported []proof.SignedHead
+	c.mutex.Lock()
+	c.isClosed = true
+	for _, held := range c.held {
+		if !held.isReported {
+			held.isReported, unreported = true, append(unreported, held.signed)
+		}
+	}
+	c.mutex.Unlock()
+	slices.SortFunc(unreported, func(a, b proof.SignedHead) int { return slices.Compare(a.Member[:], b.Member[:]) })
+	for _, signed := range unreported {
+		if !c.forwardHead(signed) { // The batch is full.
+			c.flushBatch(0)
+			c.forwardHead(signed)
+		}
+	}
+	c.flushBatch(flushTimeout)
+}
+
+// flushBatch sends the open batch, if any, and waits for the notaries for at most timeout.
+func (c *Collector) flushBatch(timeout time.Duration) {
+	c.mutex.Lock()
+	batch := c.open
+	c.open = nil
+	c.mutex.Unlock()
+	if batch != nil {
+		batch.due.Notify()
+		batch.done.Wait(timeout)
+	}
 }

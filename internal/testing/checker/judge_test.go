@@ -165,6 +165,12 @@ func TestJudge(t *testing.T) {
 			r.stopCleanly(52, 53, r.nodes[9])
 		}, "P5"},
 		{"unverified group of a killed pruner", func(r *testRun) { r.auditGroups(); r.addFault(EffectStopped, 45, 50, r.nodes[7]) }, "P5"},
+		{"unverified group of a killed pruner after a rolling restart", func(r *testRun) {
+			r.auditGroups().Notaries = r.nodes[8:10]
+			r.addFault(EffectStopped, 45, 50, r.nodes[7])
+			r.stopCleanly(45, 46, r.nodes[8])
+			r.stopCleanly(52, 53, r.nodes[9])
+		}, "P5"},
 		{"unverified group of a pruner that is killed at its decision", func(r *testRun) { r.auditGroups(); r.addFault(EffectStopped, 41, 50, r.nodes[7]) }, ""},
 
 		{"4 replicas", func(r *testRun) { r.getWrite().Replicas = r.nodes[1:5] }, "P1"},

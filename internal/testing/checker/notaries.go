@@ -129,7 +129,7 @@ func (j *judge) checkVerifiedShare(audits []*Audit) {
 
 // hadReachableNotary reports whether, while a checkpoint spread to the provers and the head was reported, some notary was voting
 // at each moment. Those notaries must have had no fault other than a clean stop, and they and the pruner of audit must have kept their logs.
-// The pruner may crash or pause from holdDuration after its decision, if a notary that holds its head then runs throughout.
+// The pruner may crash or pause from holdDuration after its decision.
 func (j *judge) hadReachableNotary(audit *Audit, result *GroupAudit) bool {
 	timeout := j.header.getDepartureTimeout()
 	window := audit.getInterval().widen(timeout, 2*timeout)
@@ -155,11 +155,8 @@ func (j *judge) hadReachableNotary(audit *Audit, result *GroupAudit) bool {
 			spans = append(spans, j.voting[notary]...)
 		}
 	}
-	if isIntact(audit.Pruner, Interval{audit.ChallengedAt, window.End}) {
-		return isCoveredBy(window, spans)
-	}
-	return !isCutShort && isIntact(audit.Pruner, audit.getInterval().widen(0, holdDuration)) &&
-		slices.ContainsFunc(spans, func(span Interval) bool { return span.contains(window) })
+	isHeld := !isCutShort && isIntact(audit.Pruner, audit.getInterval().widen(0, holdDuration))
+	return (isHeld || isIntact(audit.Pruner, Interval{audit.ChallengedAt, window.End})) && isCoveredBy(window, spans)
 }
 
 // isCoveredBy reports whether each moment of window is in one of spans, which it sorts.

@@ -49,13 +49,17 @@ func (f *guardFixture) dropHoldRequests() {
 }
 
 // crashPruners kills the pruners before their reports, and starts them once their proofs are stale.
-func (f *guardFixture) crashPruners() {
+func (f *guardFixture) crashPruners() { f.crashPrunersBefore(func([]*member) {}) }
+
+// crashPrunersBefore is crashPruners, and calls step with the pruners just after their crash.
+func (f *guardFixture) crashPrunersBefore(step func(pruners []*member)) {
 	f.startPruning()
 	pruners := f.selectMembers(func(m *member) bool { return len(m.confirmedNonces) > 0 })
 	f.require(len(pruners) > 0 && f.checkAccusations().VerifiedGroupCount == 0, "the pruners are %v, expected one whose head no notary has", pruners)
 	for _, m := range pruners {
 		f.stopNode(m, false)
 	}
+	step(pruners)
 	f.restartAfter(4*f.networkFile.DepartureTimeout(), pruners...)
 	f.sleep(2 * f.networkFile.DepartureTimeout())
 }
@@ -66,6 +70,39 @@ func TestCrashOfAPrunerKeepsGroupsVerified(t *testing.T) {
 	for _, memberCount := range []int{guardMemberCount, 64} {
 		runGuardTest(t, fmt.Sprint(memberCount, " members"), memberCount, func(f *guardFixture) {
 			f.crashPruners()
+			f.requireAllGroupsVerified()
+		})
+	}
+}
+
+func TestHeldHeadSurvivesACleanStopOrALeave(t *testing.T) {
+	t.Parallel()
+	restart := func(f *guardFixture, holder *member) {
+		f.stopCleanly(holder)
+		f.startNode(holder)
+		f.sleep(300 * time.Millisecond)
+	}
+	for _, testCase := range []struct {
+		name        string
+		memberCount int
+		stopHolder  func(*guardFixture, *member)
+	}{
+		{"restart of notaries", guardMemberCount, restart},
+		{"restart of collectors", 64, restart},
+		{"leave of collectors", 64, func(f *guardFixture, holder *member) { f.askToLeave([]*member{holder}) }},
+	} {
+		runGuardTest(t, testCase.name, testCase.memberCount, func(f *guardFixture) {
+			isHolder := map[*member]bool{}
+			f.addFilter(wire.MethodHoldHead, func(packet *simnet.Packet, _, receiver *member) {
+				isHolder[receiver] = isHolder[receiver] || packet.Request == nil
+			})
+			f.crashPrunersBefore(func(pruners []*member) {
+				holders := f.selectMembers(func(m *member) bool { return isHolder[m] && !slices.Contains(pruners, m) })
+				f.require(len(holders) > 0, "no running member holds a head")
+				for _, holder := range holders {
+					testCase.stopHolder(f, holder)
+				}
+			})
 			f.requireAllGroupsVerified()
 		})
 	}
