@@ -882,7 +882,7 @@ def main():
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]
         if arguments.strict and (not logs or group_counts[UNVERIFIED] or unconfirmed or lost_count):
             problems.append(
-                f"{group_counts[UNVERIFIED]} deletions have an unverified group, {len(unconfirmed)} are unconfirmed and {lost_count} lost, "
+                f"{group_counts[UNVERIFIED]} deletions have an unverified group, {len(unconfirmed)} are unconfirmed and at least {lost_count} lost, "
                 f"with {len(logs)} network logs; --strict expects no such deletion, and a network log"
             )
         if arguments.json:
@@ -901,7 +901,8 @@ def main():
         parser.error(f"cannot read the network file or a log: {error!r}")
     if not arguments.json:
         print(f"valid: {len(files)} files, {len(confirmed)} confirmed and {len(unconfirmed)} unconfirmed deletions")
-        print(f"{len(logs)} network logs: {group_counts[VERIFIED]} deletions verified, {group_counts[UNVERIFIED]} unverified and {lost_count} lost")
+        lost = f"at least {lost_count}" if lost_count else "0"
+        print(f"{len(logs)} network logs: {group_counts[VERIFIED]} deletions verified, {group_counts[UNVERIFIED]} unverified and {lost} lost")
         if not logs:
             print("notice: without network logs, only the given entries were checked, and not whether any are missing", file=sys.stderr)
 

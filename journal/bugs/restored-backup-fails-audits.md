@@ -28,3 +28,11 @@
 - **Not tried.** Continuous copies of each log on 2 keepers, which alone would prevent the loss. They triple the logs' space, and a restored member needs a new chain that names the end of the old one.
 - **Cost.** An accepted line also covers heads up to its date that the node removes later. `fetch --all` reports that to an auditor who has those entries.
 - **Tests.** `TestAcceptedLossExcusesOnlyEarlierHeadsOfItsNode`, `TestAcceptedLossExcusesOnlyEarlierNetworkLogs`, and the end of `TestRepeatedAuditsWhileMembersAndNotariesChange`.
+
+## An accepted loss was understated
+
+- **Found by** a model that did not write the code, on real processes: a chain with 19 deletions was lost, and both verifiers counted 1.
+- **Cause.** One head covered them all, and the new chain had reached its count. Nothing shows where the chains fork.
+- **Fix.** Both verifiers say "at least". The number and the JSON fields are unchanged.
+- **Not tried.** Counting from the last found head gives an upper bound.
+- **Test.** The cluster audits require the wording of the second verifier, and `TestLostLogNoticeStatesAMinimum` that of the first.

@@ -45,8 +45,12 @@ func (a *churnAuditor) requireValidAudit(directory string) (report prunelog.Repo
 	a.t.Helper()
 	a.fetchLogs(directory)
 	requireNoError(a.t, json.Unmarshal([]byte(runCommand(a.t, append(a.listVerifyArguments(directory), "--json")...)), &report))
+	lost := "0"
+	if report.LostDeletionCount > 0 {
+		lost = fmt.Sprint("at least ", report.LostDeletionCount)
+	}
 	checkSecondVerifier(a.t, a.listVerifyArguments(directory), true,
-		fmt.Sprintf("%d deletions verified, %d unverified and %d lost", report.VerifiedGroupCount, report.UnverifiedGroupCount, report.LostDeletionCount))
+		fmt.Sprintf("%d deletions verified, %d unverified and %s lost", report.VerifiedGroupCount, report.UnverifiedGroupCount, lost))
 	return report
 }
 
@@ -75,7 +79,7 @@ func (a *churnAuditor) requireAcceptedLoss(directory, problem string) {
 	if !slices.ContainsFunc(report.LostLogs, func(lost prunelog.LostLog) bool { return lost.Pruner == a.gateway.Position }) {
 		a.t.Errorf("the lost logs are %v, expected that of %s", report.LostLogs, a.gateway.Position)
 	}
-	checkSecondVerifier(a.t, arguments, true, fmt.Sprintf("and %d lost", report.LostDeletionCount))
+	checkSecondVerifier(a.t, arguments, true, fmt.Sprintf("and at least %d lost", report.LostDeletionCount))
 }
 
 // auditAfter requires that the mirror is valid, and that a copy of it without the gateway's log is not.

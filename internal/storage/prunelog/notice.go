@@ -49,7 +49,11 @@ type Notice struct {
 
 // String returns the notice as one line.
 func (n Notice) String() string {
-	return fmt.Sprintf("%d %s (first in %s, entry %d)", n.Count, noticeDescriptions[n.Kind], n.File, n.Entry)
+	qualifier := ""
+	if n.Kind == NoticeLostLog {
+		qualifier = "at least "
+	}
+	return fmt.Sprintf("%s%d %s (first in %s, entry %d)", qualifier, n.Count, noticeDescriptions[n.Kind], n.File, n.Entry)
 }
 
 // noticeList sums the notices by kind. It is safe for concurrent use.

@@ -107,3 +107,9 @@ func TestKnownBugRestoredBackupFailsTheAudit(t *testing.T) {
 	}
 	knownbug.Expect(t, "restored-backup-fails-audits", symptom)
 }
+
+func TestLostLogNoticeStatesAMinimum(t *testing.T) {
+	if actual, expected := (Notice{Kind: NoticeLostLog, Count: 1}).String(), "at least 1 deletions"; !strings.HasPrefix(actual, expected) {
+		t.Errorf("the notice is %q, expected the prefix %q", actual, expected)
+	}
+}

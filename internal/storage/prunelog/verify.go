@@ -64,7 +64,7 @@ type Report struct {
 	IsCompletenessChecked bool `json:"completeness_checked"`
 	// UnverifiedBatches has up to maxUnverifiedBatchCount of the batches that UnverifiedGroupCount sums.
 	UnverifiedBatches []UnverifiedBatch `json:"unverified_batches,omitempty"`
-	// LostDeletionCount is the sum over LostLogs.
+	// LostDeletionCount is the sum over LostLogs. More can be lost, because one head stands for any number of deletions.
 	LostDeletionCount int64     `json:"lost_deletion_count"`
 	LostLogs          []LostLog `json:"lost_logs,omitempty"`
 	// RecomputedCount is the digests that matched the bytes from FetchRecord.
@@ -97,7 +97,7 @@ func (r *Report) checkStrictly() error {
 	if r.IsCompletenessChecked && r.UnverifiedGroupCount == 0 && r.UnconfirmedCount == 0 && r.LostDeletionCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: %d of %d deletions are unverified, and further %d are unconfirmed and %d lost, with %d network logs",
+	return fmt.Errorf("%w: %d of %d deletions are unverified, and further %d are unconfirmed and at least %d lost, with %d network logs",
 		ErrUnverifiedGroups, r.UnverifiedGroupCount, r.DeletionCount, r.UnconfirmedCount, r.LostDeletionCount, r.NetworkLogCount)
 }
 
