@@ -53,5 +53,5 @@
 - **Fix.** A notary starts a log only once it has its panel's tables, or has held its lease for *T*/4, because one panel member can withhold its table.
 - **Rejected.** To record tombstones between checkpoints leaves the stale entry, which is still the last if the notary stops, or gets the snapshot first.
 - **Cost.** The first log of a lease starts later by one exchange of tables, and by at most *T*/2.
-- **Limit.** A notary that gets no table for *T*/4 still signs its old one.
+- **Limit.** A notary that gets no table for *T*/4 still signs its old one: `TestKnownBugNotaryWithoutTablesLogsAnEvictedMemberAsActive`. Without the timeout, one member could silence a notary.
 - **Test.** `TestReturningNotaryLogsNoEvictedMemberAsActive`.

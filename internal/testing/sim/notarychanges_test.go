@@ -158,30 +158,51 @@ func TestRollingRestartOfNotariesKeepsGroupsVerified(t *testing.T) {
 	})
 }
 
-// A snapshot can remove the tombstone before the notary's next checkpoint, and auditors would take an active entry for a return.
+// checkLogOfReturningNotary evicts a member while a notary is down, calls beforeReturn, and returns an error unless the notary's next log has
+// only that eviction. A snapshot can remove the tombstone before the next checkpoint, and auditors would take an active entry for a return.
+func (f *guardFixture) checkLogOfReturningNotary(beforeReturn func()) error {
+	notary, evicted := f.members[0], f.members[guardMemberCount/2]
+	f.stopCleanly(notary)
+	f.stopNode(evicted, false)
+	f.sleep(3 * f.networkFile.DepartureTimeout())
+	f.require(f.getKnownState(f.members[1], evicted) == identity.StateDeparted, "%v is not evicted", evicted)
+	earlierPaths := listFiles(notary.disk.fs.CloneDurable(), networklog.Directory)
+	beforeReturn()
+	f.startNode(notary)
+	f.sleep(f.networkFile.DepartureTimeout())
+	durable := notary.disk.fs.CloneDurable()
+	var states []networklog.State
+	for _, name := range listFiles(durable, networklog.Directory) {
+		content, _ := vfs.ReadFile(durable, name)
+		for position, state := range networklog.WalkStates(content) {
+			if position == evicted.certificate.Position && !slices.Contains(earlierPaths, name) {
+				states = append(states, state)
+			}
+		}
+	}
+	f.require(len(states) > 0, "%v has no new log with an entry for %v", notary, evicted)
+	if expected := []networklog.State{networklog.StateAbsent, networklog.StateAbsent}; !slices.Equal(states, expected) {
+		return fmt.Errorf("the new log has the states %v for %v, expected %v", states, evicted, expected)
+	}
+	return nil
+}
+
 func TestReturningNotaryLogsNoEvictedMemberAsActive(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "eviction during the outage", guardMemberCount, func(f *guardFixture) {
-		notary, evicted := f.members[0], f.members[guardMemberCount/2]
-		f.stopCleanly(notary)
-		f.stopNode(evicted, false)
-		f.sleep(3 * f.networkFile.DepartureTimeout())
-		f.require(f.getKnownState(f.members[1], evicted) == identity.StateDeparted, "%v is not evicted", evicted)
-		earlierPaths := listFiles(notary.disk.fs.CloneDurable(), networklog.Directory)
-		f.startNode(notary)
-		f.sleep(f.networkFile.DepartureTimeout())
-		durable := notary.disk.fs.CloneDurable()
-		var states []networklog.State
-		for _, name := range listFiles(durable, networklog.Directory) {
-			content, _ := vfs.ReadFile(durable, name)
-			for position, state := range networklog.WalkStates(content) {
-				if position == evicted.certificate.Position && !slices.Contains(earlierPaths, name) {
-					states = append(states, state)
-				}
-			}
-		}
-		expected := []networklog.State{networklog.StateAbsent, networklog.StateAbsent}
-		f.require(slices.Equal(states, expected), "the new log has the states %v for %v, expected %v", states, evicted, expected)
+		err := f.checkLogOfReturningNotary(func() {})
+		f.require(err == nil, "%v", err)
+	})
+}
+
+func TestKnownBugNotaryWithoutTablesLogsAnEvictedMemberAsActive(t *testing.T) {
+	t.Parallel()
+	runKnownBugScript(t, "k157-retired-eviction", guardMemberCount, time.Minute, func(f *guardFixture) error {
+		defer f.removeFilters()
+		return f.checkLogOfReturningNotary(func() {
+			f.dropAllRequests(wire.MethodCompareMembers)
+			f.dropAllRequests(wire.MethodCompareTombstones)
+		})
 	})
 }
 
