@@ -53,7 +53,7 @@ func init() {
 		{"receipt before the catalog entry", detectByTest("storage/store", "TestLossIsReportedUntilAcknowledged/new segment removed"), []edit{
 			{"storage/store/lane.go", "s.FlushCatalog()", "error(nil)"},
 		}},
-		{"cataloged end never advances", detectByTest("storage/store", "TestLossIsReportedUntilAcknowledged/segment truncated"), []edit{
+		{"cataloged end never advances", detectByTest("storage/store", "TestLossIsReportedUntilAcknowledged/truncation that only the catalog shows"), []edit{
 			{"storage/store/store.go", "s.tasks.Go(s.runCataloger)", ""},
 		}},
 		{"unlink before the catalog entry", detectByTest("storage/store", "TestModel"), []edit{

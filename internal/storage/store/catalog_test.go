@@ -67,6 +67,10 @@ func TestLossIsReportedUntilAcknowledged(t *testing.T) {
 		"entry without footer": {catalogInterval + time.Second, func(f *fixture, name string) { f.flipByte(name, 5000) }},
 		"catalog removed":      {0, func(f *fixture, _ string) { f.removeFile(tombstoneLogName) }},
 		"catalog emptied":      {0, func(f *fixture, _ string) { f.truncateFile(tombstoneLogName, 0) }},
+		"truncation that only the catalog shows": {catalogInterval + time.Second, func(f *fixture, name string) {
+			f.truncateFile(name, 5000)
+			f.removeFile(endsName)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
@@ -248,6 +252,7 @@ func TestFlushCatalogForWritesOnlyForItsKeys(t *testing.T) {
 		}
 		f.check(f.FlushCatalogFor(record.Span(records[1].Key)))
 		f.kill()
+		f.removeFile(endsName) // It would show the loss without the catalog.
 		f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
 		f.restart()
 		f.checkLoss("start after the truncation of the flushed record", true)
