@@ -29,6 +29,10 @@ func init() {
 		}},
 		{"unknown returner is ignored", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
 		{"report omits nearby evictions", detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
+			{"protocol/membership/memberview/change.go", "view.evictionIndex.derive(c.Evicted,", "view.evictionIndex.derive(nil,"},
+			{"protocol/membership/memberview/change.go", "view.Evicted = c.Evicted", ""},
+		}},
+		{"view omits its list of evicted members", detectByTest("protocol/membership/memberview", "TestEvictionIndexAgreesWithAScan"), []edit{
 			{"protocol/membership/memberview/change.go", "view.Evicted = c.Evicted", ""},
 		}},
 		{"silent holder confirms a first tenure", detectByTest("rules/voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"rules/voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
