@@ -101,6 +101,7 @@ func TestFullStoreFreesTheSpaceOfScatteredRecords(t *testing.T) {
 				if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 || f.CheckReclamation() != nil {
 					t.Errorf("%d surplus records and %d unreclaimed bytes remain, and CheckReclamation = %v, expected none", remainingCount, f.GetStats().UnreclaimedBytes, f.CheckReclamation())
 				}
+				f.checkFootersKept()
 				f.checkContent(records[len(records)/2:])
 			})
 		})
@@ -118,6 +119,7 @@ func TestStateCannotTakeTheReserveOfCompactions(t *testing.T) {
 		if f.sleep(time.Hour); remainingCount > 0 || f.GetStats().UnreclaimedBytes > 0 {
 			t.Errorf("%d surplus records and %d unreclaimed bytes remain, expected none", remainingCount, f.GetStats().UnreclaimedBytes)
 		}
+		f.checkFootersKept()
 	})
 }
 
@@ -207,6 +209,7 @@ func TestStateRegainsItsReserveAfterRemovals(t *testing.T) {
 		if f.sleep(time.Hour); f.account.IsStateShort() {
 			t.Errorf("MeasureSpare = %+v beside dead records, expected half of the state's part", f.account.MeasureSpare())
 		}
+		f.checkFootersKept()
 	})
 }
 
