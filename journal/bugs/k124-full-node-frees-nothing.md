@@ -56,4 +56,10 @@ A deletion must first extend the prune log (P5), and blocks move between files w
 A fix would have to recycle dead segments as files of the prune log, the tombstone log and the compactions, which changes all three formats, and fails on btrfs, where every overwrite allocates. It was not built.
 On btrfs a truncation frees only whole extents, so footers are kept there, and a node whose reserve was taken needs some space from its operator.
 
+**Open: XFS cannot create the log's file** (`TestKnownBugUncreatableLogFileStallsPruningSilently`). A tester, a model that did not write the code, had another program take the reserve of a full node once. The stores had about 84 MB, in records of 12,000 or 40,000 bytes.
+In 4 of 4 runs on XFS, the first request for footer drops freed 19 to 41 blocks, too few to create a file. 2 or 3 footers remained, but no second request followed in 100 to 140 s, and nothing was pruned. The status said "cannot write the prune log", with health ok and no alarm. With the reserve, or on ext4, the node pruned. c80ea2a7 stalls too.
+Those blocks suffice for `ReserveRemoval`, which records a success of `stepRemoval`. The `ENOSPC` of `reserveLog` in `proveAndDelete` never reaches `recordReclaimResult`, on which both the next request and the alarm depend.
+The tester proposes to report `ErrFull` from `reserveLog` and `commitAudit` as a failure of `stepRemoval`, and to record that step's success only at the removal. That has not been built, or tried on XFS.
+The test shows the unreported failure, which no longer shows in a patched build that reports the error of `reserveLog`. A fix also needs a test in which the second request frees enough for the file.
+
 **Tests.** `TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters`, `TestStoreWithoutAReserveFreesSpace`, `TestDroppedFootersReturnOnlyWithSpace`, `TestModelWithDroppedFooters`, `TestFullStoreFreesTheSpaceOfScatteredRecords`, `TestPruningOfTinyRecordsGainsSpace`, `TestStateCannotTakeTheReserveOfCompactions`, `TestOutcomeIsLoggedOnceThereIsSpace`, `TestBlockedCompactionIsReportedUntilItSucceeds`, and the mutations `removalspace`.

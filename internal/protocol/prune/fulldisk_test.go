@@ -1,6 +1,8 @@
 package prune
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 func TestOutcomeIsLoggedOnceThereIsSpace(t *testing.T) {
@@ -46,6 +49,34 @@ func TestAuditWithoutSpaceDeletesNothing(t *testing.T) {
 	}
 	account.Release(usedBytes)
 	n.waitForSurplus(0, 5*time.Minute)
+}
+
+// XFS refuses to create a file while it still has enough free blocks for ReserveRemoval.
+// The store drops footers and raises its alarm only for the failures that CheckReclamation reports.
+func TestKnownBugUncreatableLogFileStallsPruningSilently(t *testing.T) {
+	const surplusCount = 5
+	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+	n.addCellSurplus(surplusCount)
+	pruner, isFull, failedCreateCount := n.nodes[quorum.GroupSize], true, 0
+	pruner.FS.(*memfs.FS).SetInterceptor(func(operation memfs.Operation, name string) error {
+		if isFull && operation == memfs.OperationCreate && strings.HasPrefix(name, prunelog.Directory) {
+			failedCreateCount++
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	n.startPruning()
+	isReported := n.scheduler.RunUntil(10*time.Minute, func() bool { return errors.Is(pruner.disk.CheckReclamation(), quota.ErrFull) })
+	if failedCreateCount < 2 || n.countSurplus() != surplusCount {
+		t.Fatalf("%d creates failed and %d surplus records remain, expected at least 2 and %d", failedCreateCount, n.countSurplus(), surplusCount)
+	}
+	isFull = false
+	n.waitForSurplus(0, 10*time.Minute)
+	var symptom error
+	if !isReported {
+		symptom = fmt.Errorf("CheckReclamation never returned ErrFull while %d creates failed with ENOSPC", failedCreateCount)
+	}
+	knownbug.Expect(t, "K124", symptom)
 }
 
 func TestNoDeletionFollowsEndDeletions(t *testing.T) {
