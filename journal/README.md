@@ -599,6 +599,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [An invited node's network file trusted revoked notaries](bugs/invited-node-lacks-revocations.md)
 - [A loss behind a crashed group raises an alarm (open)](bugs/loss-behind-a-crashed-group.md)
 - [Cut-off members miss their evictions after a restore of the others (open)](bugs/cut-off-members-miss-their-evictions.md)
+- [Under 80% of a reachable half can vote (open)](bugs/half-has-too-few-voters.md)
 - [Restored founders hid an evicted successor](bugs/restored-founders-hide-a-successor.md)
 - [A kept answer hid the last copy of a record](bugs/kept-answers-hide-a-copy.md)
 - [Slow downloads of files with large chunks were cut off](bugs/large-chunks-outgrow-their-admission.md)

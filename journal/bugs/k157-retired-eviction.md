@@ -55,4 +55,4 @@
 - **Cost.** The first log of a lease starts later by one exchange of tables, and by at most *T*/2.
 - **Limit.** A notary that gets no table for *T*/4 still signs its old one: `TestKnownBugNotaryWithoutTablesLogsAnEvictedMemberAsActive`. Without the timeout, one member could silence a notary.
 - **Test.** `TestReturningNotaryLogsNoEvictedMemberAsActive`.
-- **A changed test.** The later first log made seed 1 of `TestHalfOfANetworkKeepsVoting` draw another half, in which 39 of 50 members vote, with and without the fix. The default run now names the half that it drew before, with the same limit. Of seeds 2 to 12 of the partition, none fails with the fix.
+- **A changed test.** The later first log made seed 1 of `TestHalfOfANetworkKeepsVoting` draw another half, in which 39 of 50 members vote, with and without the fix. The default run now names the half that it drew before, with the same limit. Of seeds 2 to 12 of the partition, none fails with the fix. The failing half is [an open bug](half-has-too-few-voters.md).

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // waitForActiveCount fails the script unless each of observers comes to have expected active members.
@@ -90,8 +92,32 @@ var fixedHalf = []int{
 	70, 61, 21, 90, 86, 20, 74, 23, 77, 12, 5, 62, 39, 41, 67, 17, 65, 85, 60, 1, 58, 97, 68, 16, 93,
 }
 
-// loseHalfOfTheNetwork makes a random half of 100 members unreachable for 3 departure timeouts, during which one member dies.
-func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
+// secondFixedHalf is another draw of seed 1 that meets the limit.
+var secondFixedHalf = []int{
+	94, 75, 42, 5, 38, 37, 72, 66, 12, 13, 19, 20, 63, 69, 97, 99, 1, 56, 85, 87, 18, 93, 22, 8, 46,
+	89, 3, 29, 59, 48, 16, 88, 78, 14, 84, 45, 73, 77, 70, 24, 4, 54, 34, 7, 39, 6, 33, 61, 95, 86,
+}
+
+// halfBelowLimit is a draw of seed 1 that leaves 38 voters.
+var halfBelowLimit = []int{
+	89, 73, 42, 70, 75, 27, 35, 78, 44, 0, 30, 62, 9, 93, 25, 34, 11, 99, 79, 38, 95, 98, 81, 29, 31,
+	48, 32, 7, 28, 14, 22, 58, 94, 90, 88, 33, 47, 51, 13, 6, 52, 82, 5, 63, 18, 69, 80, 64, 67, 21,
+}
+
+// expectedVoterCount is 80% of the 50 reachable members.
+const expectedVoterCount = 40
+
+type halfLoss struct {
+	// indexes are the unreachable members. If it is nil, the script draws them.
+	indexes     []int
+	isPowerLoss bool
+	// minVoterCount is the number of reachable voters below which the script fails.
+	minVoterCount int
+}
+
+// loseHalfOfTheNetwork makes half of 100 members unreachable for 3 departure timeouts, during which one member dies.
+// It returns the lowest number of reachable voters in that time.
+func (s *simulation) loseHalfOfTheNetwork(plan halfLoss) (lowestVoterCount int) {
 	const founderCount = 100
 	s.startNetworkAt(placement.SpreadPositions(founderCount), 2*time.Minute)
 	for range founderCount {
@@ -99,11 +125,11 @@ func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
 	}
 	s.sleep(2 * s.networkFile.LeaseDuration())
 	indexes := s.random.Perm(founderCount)[:founderCount/2]
-	if *scriptSeedCount == 1 {
-		indexes = fixedHalf
+	if plan.indexes != nil {
+		indexes = plan.indexes
 	}
 	unreachable := s.selectMembers(func(m *member) bool { return slices.Contains(indexes, m.index) })
-	if s.separateMembers(indexes); isPowerLoss {
+	if s.separateMembers(indexes); plan.isPowerLoss {
 		for _, m := range unreachable {
 			s.stopNode(m, true)
 		}
@@ -111,8 +137,12 @@ func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
 	countVoters := func() int {
 		return len(s.selectMembers(func(m *member) bool { return !slices.Contains(indexes, m.index) && m.isVoting() }))
 	}
-	if s.waitUntil(3*s.networkFile.DepartureTimeout(), time.Second, func() bool { return countVoters() < founderCount/2*8/10 }) {
-		s.fail(checkScript, "%d of %d reachable members vote, expected at least 80%%", countVoters(), founderCount/2)
+	lowestVoterCount = founderCount / 2
+	if s.waitUntil(3*s.networkFile.DepartureTimeout(), time.Second, func() bool {
+		lowestVoterCount = min(lowestVoterCount, countVoters())
+		return lowestVoterCount < plan.minVoterCount
+	}) {
+		s.fail(checkScript, "%d of %d reachable members vote, expected at least %d", lowestVoterCount, founderCount/2, plan.minVoterCount)
 	}
 	s.logEvent("%d of %d reachable members vote", countVoters(), founderCount/2)
 	s.wipeDisk(unreachable[0])
@@ -131,7 +161,7 @@ func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
 	// A restarted disk may be a snapshot, so the dead member may have had the last copy if it and the restarted members are a write quorum.
 	isLossPossible := false
 	for offset := range groupSize {
-		isLossPossible = isLossPossible || isPowerLoss && len(slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		isLossPossible = isLossPossible || plan.isPowerLoss && len(slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
 			return (index-unreachable[0].index+offset+founderCount)%founderCount >= groupSize
 		})) >= writeQuorum
 	}
@@ -139,6 +169,7 @@ func (s *simulation) loseHalfOfTheNetwork(isPowerLoss bool) {
 		s.fail(checkScript, "a member has a possible-loss alarm after the heal")
 	}
 	s.checkConvergence()
+	return lowestVoterCount
 }
 
 func TestHalfOfANetworkKeepsVoting(t *testing.T) {
@@ -146,6 +177,35 @@ func TestHalfOfANetworkKeepsVoting(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates 100 members")
 	}
-	runPlan(t, "partition", 1, (*simulation).loseHalfOfTheNetwork, false)
-	runPlan(t, "power loss", 1, (*simulation).loseHalfOfTheNetwork, true)
+	halves := map[string][]int{"first half": fixedHalf, "second half": secondFixedHalf}
+	if *scriptSeedCount > 1 {
+		halves = map[string][]int{"random half": nil}
+	}
+	script := func(s *simulation, plan halfLoss) { s.loseHalfOfTheNetwork(plan) }
+	for name, indexes := range halves {
+		runPlan(t, "partition/"+name, 1, script, halfLoss{indexes, false, expectedVoterCount})
+		runPlan(t, "power loss/"+name, 1, script, halfLoss{indexes, true, expectedVoterCount})
+	}
+}
+
+// Only 38 or 39 voters are the expected failure. A lower count fails the test, as does any check after the heal.
+func TestKnownBugHalfOfANetworkHasTooFewVoters(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("simulates 100 members")
+	}
+	for name, isPowerLoss := range map[string]bool{"partition": false, "power loss": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var symptom error
+			if result := runScript(1, Options{}, func(s *simulation) {
+				if voterCount := s.loseHalfOfTheNetwork(halfLoss{halfBelowLimit, isPowerLoss, expectedVoterCount - 2}); voterCount < expectedVoterCount {
+					symptom = fmt.Errorf("%d of 50 reachable members vote, expected at least %d", voterCount, expectedVoterCount)
+				}
+			}); result.Violation != nil {
+				t.Fatal(result.Violation)
+			}
+			knownbug.Expect(t, "half-has-too-few-voters", symptom)
+		})
+	}
 }
