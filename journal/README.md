@@ -157,6 +157,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 ## Benchmarks
 
+- [What the fixes after c80ea2a7 cost](decisions/costs-after-c80ea2a7.md)
 - [The speed work against aa26e3ce, on one machine](decisions/speed-benchmarks.md)
 - [The baseline](decisions/baseline.md)
 - [Where the time goes: the main job on 1,000 nodes and 100 machines](decisions/full-size-baseline.md), and [after the work on speed](decisions/full-size-speed.md)

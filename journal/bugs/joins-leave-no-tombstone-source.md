@@ -19,3 +19,10 @@
 - **Found by** the same model, as a lead. No false 404 was obtained from it.
 - **Cause.** A table stayed current from the lapse of a lease until the next one, although its member heard of no eviction in between.
 - **Fix.** A heartbeat reply offers the tombstones only under a lease. `TestSourceOfTombstonesNeedsALeaseAndACurrentTable` has a mutation.
+
+## Still open
+
+A model that did not write the fix found two remainders on real processes. c80ea2a7 has neither, but it had the false 404 that the saved list ends, so the list stays.
+
+- If the 3 newcomers leave or are evicted before the silent member answers, their entries count as unavailable for good. After the next crash of a group, unwritten keys get 503 without an alarm (4 of 4 runs). Its proposal, untried: do not count a member whose intact table was copied after it was listed. `TestKnownBugDepartedNewcomersLeaveNoSourceOfTombstones` shows it.
+- With 14 members emptied, 6 restored and 3 joining while the only intact one is paused, that one returns as outdated, and finds 3 lost tables (3 of 3 runs). This has no test.

@@ -246,3 +246,14 @@ Models that did not write the changes judged them.
 | K137's test asserts readiness in place of `voting` | **Weaker**, as the fix intends: `/readyz` can answer 200 for a node that does not vote in every cell |
 | `TestPingsOfSeveralRoundsAddUp` runs among 120 members | Accepted. The case of 40 is an expected failure again. |
 | [`TestFreedSpaceReturnsToFilesystem`](../bugs/flaky-freed-space-on-btrfs.md) on btrfs | Out of metadata: accepted. Out of blocks: **weaker**, and accepted only as the marking of an open bug. It is strict again since that was fixed. |
+
+## After c80ea2a7
+
+| Change | Verdict of a model that did not write it |
+| --- | --- |
+| P7's checker no longer excuses a panel that does not vote | Stricter than aa26e3ce but for two cases, which 774476ca closes |
+| `TestFreedSpaceReturnsToFilesystem` on btrfs | As strict as at aa26e3ce again, but the metadata case counts only data blocks |
+| `TestRecoverAfterTheLossOfEveryTable` | **Slightly weaker:** it no longer shows that a revocation ends the wait |
+| `TestKnownBugRepairSpreadsAModifiedNodesRecords` | **Narrower:** no case is a leave with pushes |
+| `TestHalfOfANetworkKeepsVoting` names its halves | As strict, with the half of c80ea2a7 and an expected failure for the one that failed |
+| Four mutations survived, and have other detectors or edits. The rule across a notary's restart is now detected only by `TestVerifyNotarizedLog`. | Not judged |

@@ -79,7 +79,7 @@ func init() {
 		{"report releases no held head", detectByTest("testing/sim", "TestReportedHeadIsNotForwardedAgain"), []edit{
 			{"server/notary/heldheads.go", "held.isReported = true", ""},
 		}},
-		{"restart ends the dating of deletions", detectByTest("testing/sim", "TestRollingRestartOfNotariesKeepsGroupsVerified"), []edit{
+		{"restart ends the dating of deletions", detectByTest("storage/prunelog", "TestVerifyNotarizedLog"), []edit{
 			{restart, "if len(citedLogs) == 0 {", "if len(citedLogs) >= 0 {"},
 		}},
 		{"notary leaves with its logs", detectByTest("testing/sim", "TestLeavingNotaryHandsItsLogsOver"), []edit{
