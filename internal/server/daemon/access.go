@@ -22,15 +22,9 @@ const defaultAccessLogName = "access.log"
 func loadAccessConfig(
 	ctx context.Context, dataDirectory string, settings datadir.GatewayConfig, logger *slog.Logger,
 ) (gateway.Config, error) {
-	resolvePath := func(path string) string {
-		if filepath.IsAbs(path) {
-			return path
-		}
-		return filepath.Join(dataDirectory, path)
-	}
 	config := gateway.Config{
 		Token: settings.Token, Tokens: tokens.NewRegistry(tokens.GetDirectory(dataDirectory)), TrustsLocalUsers: settings.TrustLocalUsers, Logger: logger,
-		AccessLogPath: resolvePath(cmp.Or(settings.AccessLog, defaultAccessLogName)), LogsAllUploads: settings.AccessLog != "",
+		AccessLogPath: resolvePath(dataDirectory, cmp.Or(settings.AccessLog, defaultAccessLogName)), LogsAllUploads: settings.AccessLog != "",
 	}
 	if config.LogsAllUploads {
 		if err := checkAccessLog(config.AccessLogPath); err != nil {
@@ -38,7 +32,7 @@ func loadAccessConfig(
 		}
 	}
 	if settings.Denylist != "" {
-		file, err := denylist.OpenFile(resolvePath(settings.Denylist))
+		file, err := denylist.OpenFile(resolvePath(dataDirectory, settings.Denylist))
 		if err != nil {
 			return config, fmt.Errorf("gateway.denylist: %w", err)
 		}
@@ -46,6 +40,14 @@ func loadAccessConfig(
 		go file.WatchChanges(ctx, logger)
 	}
 	return config, nil
+}
+
+// resolvePath returns the location of a path in the configuration.
+func resolvePath(dataDirectory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dataDirectory, path)
 }
 
 // checkAccessLog fails if the file at path does not open, unless its disk is full or has failed: such a node must still start.

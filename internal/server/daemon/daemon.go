@@ -98,6 +98,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	disk := diskhealth.Wrap(sched.System{}, filesystem)
 	disk.StartPauseDetection()
+	syncStartFiles(options.DataDirectory, config.Gateway, disk, logger)
 	link, err := startLink(directory, config, credentials, logger)
 	if err != nil {
 		return err

@@ -78,6 +78,12 @@ func parseSegmentName(name string) (salt, segmentKind, bool) {
 	return salt(value), kind, isKnown && formatSegmentName(salt(value), kind) == name
 }
 
+// IsSegmentName reports whether name, relative to the data directory, is that of a segment. Open syncs those that need it.
+func IsSegmentName(name string) bool {
+	_, _, isSegment := parseSegmentName(name)
+	return isSegment
+}
+
 // computeChecksum returns the checksum that belongs in the first 8 bytes of structure, which lies at offset.
 func (s salt) computeChecksum(structure []byte, offset uint32) uint64 {
 	var digest xxhash.Digest
