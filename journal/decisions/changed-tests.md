@@ -253,7 +253,7 @@ Models that did not write the changes judged them.
 | --- | --- |
 | P7's checker no longer excuses a panel that does not vote | Stricter than aa26e3ce but for two cases, which 774476ca closes |
 | `TestFreedSpaceReturnsToFilesystem` on btrfs | As strict as at aa26e3ce again, but the metadata case counts only data blocks |
-| `TestRecoverAfterTheLossOfEveryTable` | **Slightly weaker:** it no longer shows that a revocation ends the wait |
-| `TestKnownBugRepairSpreadsAModifiedNodesRecords` | **Narrower:** no case is a leave with pushes |
+| `TestRecoverAfterTheLossOfEveryTable` | **Slightly weaker:** it no longer shows that a revocation ends the wait. Restored as a second case. |
+| `TestKnownBugRepairSpreadsAModifiedNodesRecords` | **Narrower:** no case is a leave with pushes. Restored, and every case now fails above 2 allowances, not 10: a leave spreads 5 to 12. |
 | `TestHalfOfANetworkKeepsVoting` names its halves | As strict, with the half of c80ea2a7 and an expected failure for the one that failed |
 | Four mutations survived, and have other detectors or edits. The rule across a notary's restart is now detected only by `TestVerifyNotarizedLog`. | Not judged |

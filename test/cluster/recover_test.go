@@ -17,6 +17,13 @@ import (
 // The steps are those of docs/recovery.md.
 func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 	t.Parallel()
+	t.Run("declared loss", func(t *testing.T) { runRecoveryOfEveryTable(t, false) })
+	t.Run("revocation", func(t *testing.T) { runRecoveryOfEveryTable(t, true) })
+}
+
+// runRecoveryOfEveryTable ends the wait for 2 silent members by their revocation if usesRevocation is set, and otherwise by "network accept-loss".
+func runRecoveryOfEveryTable(t *testing.T, usesRevocation bool) {
+	t.Parallel()
 	cluster, backup := startCluster(t, groupSize+3, "1m"), t.TempDir()
 	requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetAuthorityDirectory())))
 	nodes, records := cluster.listNodes(), generateRecords(1, 50)
@@ -41,6 +48,9 @@ func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 			return err
 		})
 	}
+	if usesRevocation { // No revocation ends the wait for members that the ledger may lack.
+		recoverArguments = append(recoverArguments, "--assume-current-ledger")
+	}
 	silent := strings.Fields(runCommand(t, recoverArguments...))
 	if expected := listPositionTexts(nodes[groupSize:]); !slices.Equal(silent, expected) {
 		t.Fatalf("the command printed %v, expected %v", silent, expected)
@@ -61,13 +71,16 @@ func TestRecoverAfterTheLossOfEveryTable(t *testing.T) {
 	cluster.runDevnet("restart", late.Name)
 	waitForPlacement(t, listKeys(records), nodes[:groupSize+1])
 	requireMissingKey(client.ErrUnavailable)
-	silentFile := filepath.Join(t.TempDir(), "silent.txt")
-	requireNoError(t, os.WriteFile(silentFile, []byte(strings.Join(silent, "\r\n")), 0o600))
-	if output := runCommand(t, append([]string{"network", "accept-loss", "--silent", silentFile, "--unlisted"}, flags...)...); !strings.Contains(output, "2 silent members") {
-		t.Errorf("the command printed %q, expected the 2 members that have not started", output)
+	if !usesRevocation {
+		silentFile := filepath.Join(t.TempDir(), "silent.txt")
+		requireNoError(t, os.WriteFile(silentFile, []byte(strings.Join(silent, "\r\n")), 0o600))
+		if output := runCommand(t, append([]string{"network", "accept-loss", "--silent", silentFile, "--unlisted"}, flags...)...); !strings.Contains(output, "2 silent members") {
+			t.Errorf("the command printed %q, expected the 2 members that have not started", output)
+		}
+		requireMissingKey(client.ErrNotFound)
 	}
-	requireMissingKey(client.ErrNotFound)
 	runCommand(t, slices.Concat([]string{"revoke", "--accept-loss"}, flags, listPositionTexts(lost))...)
+	requireMissingKey(client.ErrNotFound)
 
 	// The backup has neither that generation nor the revocations.
 	if output := runCommand(t, "network", "recover", "--force", "--assume-current-ledger", "--authority-dir", backup, "--gateway", entry.Gateway); output != "" {

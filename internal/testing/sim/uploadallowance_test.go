@@ -192,6 +192,7 @@ func TestKnownBugRepairSpreadsAModifiedNodesRecords(t *testing.T) {
 			slices.SortFunc(offered, func(a, b record.Entry) int { return a.Key.Compare(b.Key) })
 			f.callHandler(modified, f.nearest[1], wire.Encode(wire.MethodPush, &offered))
 		},
+		"leave": func(f *guardFixture, modified *member, _ []*trackedRecord) { f.askToLeave([]*member{modified}) },
 		"4 restarts": func(f *guardFixture, _ *member, _ []*trackedRecord) {
 			f.restartAndSettle(f.getGroup()[1:writeQuorum]...)
 		},
@@ -204,7 +205,7 @@ func TestKnownBugRepairSpreadsAModifiedNodesRecords(t *testing.T) {
 				trigger(f, modified, records)
 				f.sleep(4 * f.networkFile.DepartureTimeout())
 				spread := slices.DeleteFunc(records, func(item *trackedRecord) bool { return len(f.listHolders(item.Key)) <= 1 })
-				if len(spread) > 10*allowedRecordCount {
+				if len(spread) > 2*allowedRecordCount {
 					return fmt.Errorf("the neighbors have stored %d records, with an allowance of %d", len(spread), allowedRecordCount)
 				}
 				return nil
