@@ -19,6 +19,7 @@ var membershipFaults = []fault{
 	{"damaged member tables and a new address", (*simulation).damageTablesAndMove},
 	{"revocation during a partition", (*simulation).revokeBehindPartition},
 	{"recovery from the ledger", (*simulation).recoverFromLedger},
+	{"recovery with declared losses", (*simulation).recoverWithDefaults},
 }
 
 // restartWithStaleMembership starts members, which may have begun to leave, from a snapshot or an empty disk, at new addresses and perhaps behind a partition.

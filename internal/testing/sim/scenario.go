@@ -32,6 +32,8 @@ type round struct {
 	isQuiet    bool
 	isReadOnly bool
 	isHealed   bool
+	// declaresSilentLoss selects the operator of recoverWithDefaults.
+	declaresSilentLoss bool
 	// isImpaired has the members that any fault has affected, and hasLostData those that count towards maxLossCount.
 	isImpaired, hasLostData map[*member]bool
 	filters                 []*packetFilter

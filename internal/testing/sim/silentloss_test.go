@@ -24,12 +24,7 @@ func (f *guardFixture) recoverWithLedger(entry *member, admitted []*member, opti
 // acceptSilentLoss runs "fenwick network accept-loss" for targets through entry.
 func (f *guardFixture) acceptSilentLoss(entry *member, snapshot *identity.Snapshot, targets ...placement.Position) {
 	var err error
-	f.callThrough(entry, func(*member, *trackedRecord) {
-		var plan authority.SilentLossPlan
-		if plan, err = authority.PlanSilentLoss(snapshot, entry.run.node.ListMembers(), targets); err == nil {
-			err = entry.run.node.PublishStatements([]identity.Statement{plan.Loss.Sign(f.authority, &snapshot.SnapshotHeader)})
-		}
-	}, nil)
+	f.callThrough(entry, func(*member, *trackedRecord) { err = f.publishSilentLoss(entry, snapshot, targets) }, nil)
 	f.require(err == nil, "the declaration has failed: %v", err)
 }
 
