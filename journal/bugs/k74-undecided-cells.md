@@ -98,4 +98,6 @@ A node keeps one time for each cell, and an undecided comparison scans its table
 
 The difference is within the noise of about 8. Earlier counts found the limit in nine of ten such fresh seeds, and no fix here touches it.
 
-**Not diagnosed.** Seed 400988 of `TestSeedsWithBatches`, in the build of `campaign.sh` near 3e86f902, kept an alarm with one destroyed and 3 crashed members. The fifth may be a displaced member that had crashed in the round before. Rule 4 counted the first start of a newcomer as a fault, which made 5 there too.
+**A displaced member.** Seed 400988 of `TestSeedsWithBatches`, in the build of `campaign.sh` near 3e86f902, kept an alarm with one destroyed and 3 crashed members. The fifth had crashed in the round before, and was displaced before its catch-up.
+It compares nothing outside its range, so for 3 departure timeouts it names itself as a former holder there, although the group has resolved it. Once it is a possible holder again, the group adopts that name.
+`TestKnownBugDisplacedMemberCountsAnEarlierCrash` shows it, and its control without that crash passes. Dropping the name needs 3 complete members to vouch for it, a new rule of the kind that has twice opened a false 404, so I left it.

@@ -14,4 +14,4 @@ Each series alternated two builds 3 times on a fresh VM with 32 cores. **`bench 
 
 The suspect was the [second fsync](../bugs/k14-torn-tail-hides-loss.md), whose entry has the uploads. The series without it is too noisy to confirm or clear it. The next step is a bisection from c80ea2a7 on a disk of steady speed.
 
-Of 400 aged simulator seeds, c80ea2a7 failed 5 and 149370bb failed 2: 7000018 and 7000337, with a lasting `possible_loss` that is not diagnosed. The fault scenarios passed at d244baf5, apart from the two of upgrades, which were skipped.
+Of 400 aged simulator seeds, c80ea2a7 failed 5 and 149370bb failed 2: 7000018 and 7000337, with a lasting `possible_loss` ([causes](seed-campaigns.md#seven-seeds-with-a-lasting-alarm)). The fault scenarios passed at d244baf5, apart from the two of upgrades, which were skipped.

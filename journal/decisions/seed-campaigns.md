@@ -34,3 +34,17 @@ The chunks of 32 rings that were then unfinished are not counted, and had printe
 
 Neither failure changed the daemon. The first is a 404 with a lying member, for which an exemption became **looser**. The second is a defect of the simulated disk.
 The [independent check](promise-check-1c66dc2.md) accepted both changes. Only those two seeds and samples of the others were run again.
+
+## Seven seeds with a lasting alarm
+
+Each was replayed at a commit where it fails, with a log of every verdict. None gave a wrong answer. All but 400988 are aged.
+
+| Seeds | Cause of the alarm | Why the check failed |
+| --- | --- | --- |
+| 7000018, 9023, 5200043 | 6 of 13 members leave at once near old evictions, which leaves 2 checkpoints: `TestKnownBugFiveReplacedMembersNearAnOldEviction`. | With 7 members left, one cell spans the ring. The search for its faulty holders began at its bounds, which are one point, and missed the leavers opposite. It now counts the members within a cell too, which changes no other cell. |
+| 9032 | The same, by 3 leaves and 2 losses | The operator read the alarms once, while they named no remedy because an eviction was recent. It now reads those again. |
+| 5200003 | A loss while every member leaves, after a lost member had outlasted its grantors | The operator read the alarms once, before the revocation of that member let them rise. It now reads them again, with the same conditions. |
+| 7000337 | 4 disks are emptied while 5 newcomers join: `TestKnownBugNewcomerDisplacesTheThirdCheckpoint` | No exemption covers it, so such a seed still fails. |
+| 400988, with batches | [An earlier crash of a displaced member](../bugs/k74-undecided-cells.md#what-the-baseline-did-not-decide) | The same |
+
+`campaign.sh` printed a failure of `TestSeedsWithBatches`, but neither named its seed nor failed. It now does both.

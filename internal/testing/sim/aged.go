@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -76,11 +77,13 @@ func (s *simulation) createTombstone(index int, isEvicted bool) identity.Member 
 }
 
 // acceptOldLosses does what the alarms ask for the departures of ageNetwork. Those had no records, so it counts an exemption of its own.
+// An alarm names no remedy while an evicted member may only be slow, so the operator then reads the alarms again.
 func (s *simulation) acceptOldLosses() {
 	var remembered []*member
-	isNamed, alarmed := false, s.listAlarmedKeys()
+	isNamed, isRemedyWithheld, alarmed := false, false, s.listAlarmedKeys()
 	for _, m := range s.selectMembers((*member).isServing) {
 		alarms := strings.Join(m.run.node.GetStatus().Alarms, "")
+		isRemedyWithheld = isRemedyWithheld || strings.Contains(alarms, "may only be slow")
 		for _, known := range m.run.node.ListMembers() {
 			if evicted := s.oldEvictions[known.PublicKey]; evicted != nil && !slices.Contains(remembered, evicted) {
 				remembered = append(remembered, evicted)
@@ -89,6 +92,9 @@ func (s *simulation) acceptOldLosses() {
 		}
 	}
 	if !isNamed && len(alarmed) == 0 {
+		if isRemedyWithheld && s.oldEvictions != nil {
+			s.scheduler.After(time.Second, s.acceptOldLosses)
+		}
 		return
 	}
 	s.useExemption(exemptOldLoss)

@@ -39,7 +39,7 @@ func TestSeedsWithBatches(t *testing.T) {
 		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) {
 			t.Parallel()
 			if violation := Run(*firstSeed+seed, Options{UsesBatches: true}).Violation; violation != nil {
-				t.Error(violation)
+				t.Errorf("seed %d: %v; replay it with -sim.batches", *firstSeed+seed, violation) // campaign.sh counts this format.
 			}
 		})
 	}

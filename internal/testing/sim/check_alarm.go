@@ -80,13 +80,17 @@ func (s *simulation) listAlarmedCells() (cells []alarmedCell) {
 	return cells
 }
 
-// findFaultyHolders searches the members that may have been in a group of keys. From each bound, it ends at the groupSize-th member
-// that has been active since the last convergence.
+// findFaultyHolders searches the members that may have been in a group of keys: those within keys, and from each bound
+// those up to the groupSize-th member that has been active since the last convergence.
 func (s *simulation) findFaultyHolders(keys record.Range) alarmedCell {
 	ringIndex, isHolder := placement.FindRingIndex(keys.First, s.networkFile.GetRingCount()), map[*member]bool{}
 	candidates := s.selectMembers(func(m *member) bool {
 		return m.certificate.RingPrefixes == "" || m.certificate.RingPrefixes.HasRing(ringIndex)
 	})
+	for _, m := range candidates { // The only cell of a ring with groupSize members extends beyond both searches.
+		key, isOnRing := m.ringPositions.GetKey(ringIndex)
+		isHolder[m] = isOnRing && keys.Contains(key)
+	}
 	for _, key := range []record.Key{keys.First, keys.Last} {
 		for nearest, activeCount := s.listNearest(key, candidates), 0; len(nearest) > 0 && activeCount < groupSize; nearest = nearest[1:] {
 			m := nearest[0]

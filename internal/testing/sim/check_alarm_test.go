@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"testing"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
 func TestAlarmIsExcusedOnlyByFaultyHoldersOfItsCell(t *testing.T) {
@@ -27,5 +29,18 @@ func TestAlarmIsExcusedOnlyByFaultyHoldersOfItsCell(t *testing.T) {
 		f.revokeOnAlarm()
 		cells := f.listAlarmedCells()
 		f.require(f.counts[string(exemptRevocation)] == 1 && slices.Contains(cells[0].faultyHolders, destroyed), "%v are not excused, expected the loss of %v to count", cells, destroyed)
+	})
+}
+
+// Both bounds of the only cell are at one point of the ring, and the leavers are opposite it.
+func TestAlarmOnAWholeRingCountsEveryLeaver(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", groupSize+writeQuorum, func(f *guardFixture) {
+		leavers := f.listNearest(record.Key{0x80}, f.members)[:writeQuorum]
+		f.askToLeave(leavers[1:])
+		f.require(!f.findFaultyHolders(record.FullRange).isExcused(), "%d leavers excuse an alarm", len(leavers)-1)
+		f.askToLeave(leavers[:1])
+		cell := f.findFaultyHolders(record.FullRange)
+		f.require(len(cell.faultyHolders) == len(leavers), "found %v, expected the faulty holders %v", cell, leavers)
 	})
 }

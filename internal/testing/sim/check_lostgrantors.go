@@ -30,5 +30,6 @@ func (s *simulation) revokeMembersWithoutGrantors() {
 		s.useExemption(exemptLostGrantors)
 		s.alarmRevokedAt = s.scheduler.Now()
 		s.revokeMembers(stalled)
+		s.scheduler.After(s.networkFile.LeaseDuration(), s.revokeOnAlarm) // No alarm is raised while a possible holder is silent.
 	}
 }

@@ -25,6 +25,7 @@ var (
 	founderCount    = flag.Int("sim.founders", 0, "founder count of every seed; by default it depends on the seed")
 	departureCount  = flag.Int("sim.departures", 0, "old departures of every seed; by default only TestAgedSeeds has any")
 	replaySeed      = flag.Uint64("sim.seed", 0, "seed that TestReplay runs with a log")
+	usesBatches     = flag.Bool("sim.batches", false, "make the clients of every seed use batches")
 	logMessages     = flag.Bool("sim.messages", false, "add every message to the log of TestReplay")
 )
 
@@ -51,7 +52,7 @@ func getSeedCount() uint64 {
 }
 
 func getOptions() Options {
-	return Options{ForcedFaults: forcedFaults, RingCount: *ringCount, FounderCount: *founderCount, OldDepartureCount: *departureCount}
+	return Options{ForcedFaults: forcedFaults, RingCount: *ringCount, FounderCount: *founderCount, OldDepartureCount: *departureCount, UsesBatches: *usesBatches}
 }
 
 func TestSeeds(t *testing.T) { runSeeds(t, getSeedCount(), getOptions()) }
