@@ -40,6 +40,7 @@ func init() {
 		{"one request drops every footer", byStore("TestRequestForFooterDropsLeavesSomeForTheNext"), []edit{{"storage/store/footerdrop.go", "totalBytes/2", "totalBytes"}}},
 		{"footers are dropped without a limit", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/footerdrop.go", " || now < s.footerDrops.dueAt", ""}}},
 		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/recover.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
+		{"a full log drops no footer", byStore("TestFullLogRequestsFurtherFooterDrops"), []edit{{space, "if !r.isLogFull {", "if true {"}}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},
 	})
 	registerMutations("stop", []mutation{

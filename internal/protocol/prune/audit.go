@@ -127,7 +127,7 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 	}
 	keys, byteCount := current.registration.keys, record.SumSizes(current.entries)
 	reservation, err := s.reserveLog(len(keys))
-	if err != nil {
+	if current.space.RecordLogResult(err); err != nil {
 		return auditResult{reason: fmt.Sprintf("cannot write the prune log: %v", err), isGroupFailed: true}
 	}
 	defer reservation.Release()
@@ -154,7 +154,8 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 		for _, challenged := range r.provers {
 			intent.Group = append(intent.Group, challenged.member.Certificate)
 		}
-		if result.deletedCount, err = s.commitAudit(current, reservation, intent, r.startedAt); err != nil {
+		result.deletedCount, err = s.commitAudit(current, reservation, intent, r.startedAt)
+		if current.space.RecordLogResult(err); err != nil {
 			if !errors.Is(err, errStopping) {
 				s.Logger.Error("cannot commit an audit", "error", err)
 			}

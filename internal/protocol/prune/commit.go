@@ -100,6 +100,7 @@ func (s *Service) commitAudit(current *audit, reservation *prunelog.Reservation,
 		commitErr := removal.Commit()
 		// Another program has taken the reserved space. The removal returns some, or the operator does.
 		for backoff := (sched.Backoff{First: firstBackoff, Max: maxOutcomeBackoff}); errors.Is(err, quota.ErrFull) && !errors.Is(err, prunelog.ErrFailed) && !s.isStopping.Load(); {
+			current.space.RecordLogResult(err)
 			sched.Sleep(s.Runtime, backoff.NextDelay())
 			err = reservation.AppendOutcome(deleted, decidedAt, changes...)
 		}

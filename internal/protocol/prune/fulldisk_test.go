@@ -2,7 +2,6 @@ package prune
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 func TestOutcomeIsLoggedOnceThereIsSpace(t *testing.T) {
@@ -30,6 +28,9 @@ func TestOutcomeIsLoggedOnceThereIsSpace(t *testing.T) {
 	n.waitForSurplus(0, time.Minute)
 	if n.scheduler.RunFor(time.Minute); pruner.Log.GetDeletionCount() != 0 {
 		t.Fatal("the outcome was logged on the full disk")
+	}
+	if err := pruner.disk.CheckReclamation(); !errors.Is(err, quota.ErrFull) {
+		t.Errorf("CheckReclamation = %v while the outcome lacks space, expected ErrFull", err)
 	}
 	isFull = false
 	if n.scheduler.RunFor(time.Minute); pruner.Log.GetDeletionCount() != 1 {
@@ -53,7 +54,7 @@ func TestAuditWithoutSpaceDeletesNothing(t *testing.T) {
 
 // XFS refuses to create a file while it still has enough free blocks for ReserveRemoval.
 // The store drops footers and raises its alarm only for the failures that CheckReclamation reports.
-func TestKnownBugUncreatableLogFileStallsPruningSilently(t *testing.T) {
+func TestUncreatableLogFileIsReportedAsAFailedRemoval(t *testing.T) {
 	const surplusCount = 5
 	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
 	n.addCellSurplus(surplusCount)
@@ -72,11 +73,10 @@ func TestKnownBugUncreatableLogFileStallsPruningSilently(t *testing.T) {
 	}
 	isFull = false
 	n.waitForSurplus(0, 10*time.Minute)
-	var symptom error
-	if !isReported {
-		symptom = fmt.Errorf("CheckReclamation never returned ErrFull while %d creates failed with ENOSPC", failedCreateCount)
+	n.scheduler.RunFor(time.Second)
+	if err := pruner.disk.CheckReclamation(); !isReported || err != nil {
+		t.Errorf("isReported is %t after %d failed creates, and CheckReclamation = %v after the removal, expected true and nil", isReported, failedCreateCount, err)
 	}
-	knownbug.Expect(t, "K124", symptom)
 }
 
 func TestNoDeletionFollowsEndDeletions(t *testing.T) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -54,6 +55,8 @@ type RemovalSpace struct {
 	store                *Store
 	costBytes, holeBytes int64
 	isConfirmed          bool
+	// isLogFull is set while the last result of RecordLogResult wraps quota.ErrFull.
+	isLogFull bool
 }
 
 // ReserveRemoval reserves space for the removal of keys, or of some if space is short. computeLogBytes returns what the caller
@@ -71,7 +74,8 @@ func (s *Store) ReserveRemoval(keys []record.Key, computeLogBytes func(keyCount 
 	if space.costBytes > budget.UnreservedBytes {
 		err = space.narrowToBudget(keys, budget, computeCost)
 	}
-	if s.recordReclaimResult(stepRemoval, err); err != nil {
+	if err != nil {
+		s.recordReclaimResult(stepRemoval, err)
 		return nil, err
 	}
 	s.reservedRemovalBytes.Add(space.costBytes)
@@ -193,8 +197,19 @@ func (r *RemovalSpace) Confirm() error {
 	return nil
 }
 
+// RecordLogResult takes the result of the caller's writes for the removal, which can lack space despite the reservation:
+// XFS needs hundreds of KiB to create a file. An error that wraps quota.ErrFull counts like a refusal by ReserveRemoval.
+func (r *RemovalSpace) RecordLogResult(err error) {
+	if r.isLogFull = errors.Is(err, quota.ErrFull); r.isLogFull {
+		r.store.recordReclaimResult(stepRemoval, err)
+	}
+}
+
 // Release must be called once, after the removal is committed or given up.
 func (r *RemovalSpace) Release() {
+	if !r.isLogFull {
+		r.store.recordReclaimResult(stepRemoval, nil)
+	}
 	if r.store.reservedRemovalBytes.Add(-r.costBytes); r.isConfirmed {
 		r.store.confirmedRemovalBytes.Add(-r.costBytes)
 	}

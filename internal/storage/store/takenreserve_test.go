@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
@@ -84,6 +85,35 @@ func TestRequestForFooterDropsLeavesSomeForTheNext(t *testing.T) {
 		f.requestFooterDrops()
 		if f.sleep(time.Second); f.countFooters() != initialCount/2 || initialCount < 2 {
 			t.Errorf("%d of %d footers remain, expected half", f.countFooters(), initialCount)
+		}
+	})
+}
+
+// As on XFS, the first footers free enough for ReserveRemoval, but not for the caller's log.
+func TestFullLogRequestsFurtherFooterDrops(t *testing.T) {
+	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
+		records := makeEqualRecords(1, 200, 200_000)
+		f.putEach(records)
+		f.restart()
+		f.sleep(settleTime)
+		f.fillFilesystem()
+		f.consumeSpare(32 << 10)
+		_ = f.account.RetryToReclaim(func() error { return syscall.ENOSPC }) // It releases the rest.
+		f.fillFilesystem()
+		firstFooterCount := -1
+		for deadline := f.process.Now().Add(2 * minFooterDropDelay); f.process.Now() < deadline; f.sleep(time.Second) {
+			space, err := f.ReserveRemoval(getKeys(records[:1]), computeTestLogBytes)
+			if err != nil {
+				continue
+			}
+			if firstFooterCount < 0 {
+				firstFooterCount = f.countFooters()
+			}
+			space.RecordLogResult(quota.ErrFull)
+			space.Release()
+		}
+		if f.countFooters() >= firstFooterCount {
+			t.Errorf("%d footers remain, expected fewer than the %d at the first reservation", f.countFooters(), firstFooterCount)
 		}
 	})
 }
