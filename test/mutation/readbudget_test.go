@@ -23,7 +23,16 @@ func init() {
 			{"server/gateway/download.go", "min(b.waitingBytes, largeReadLimitBytes)", "b.waitingBytes"},
 		}},
 		{"small reads take the rest of the budget", detectInGateway("TestSmallReadsSucceedWhileStartedResponsesFillTheBudget"), []edit{
-			{"server/gateway/download.go", "chargedBytes <= smallReadShareBytes", "chargedBytes <= 3*smallReadShareBytes/2"},
+			{"server/gateway/readclass.go", "classBytes <= class.shareBytes", "classBytes <= 3*class.shareBytes/2"},
+		}},
+		{"large downloads refuse every tree", detectInGateway("TestTreesAreReadBesideLargeDownloads"), []edit{
+			{"server/gateway/readclass.go", "{isMediumRead, mediumReadShareBytes, mediumReadLimitBytes},", ""},
+		}},
+		{"streams refuse small files under a path", detectInGateway("TestTreesAreReadBesideLargeDownloads"), []edit{
+			{"server/gateway/readclass.go", "priority == priorityLookup &&", "priority < 0 &&"},
+		}},
+		{"a response waits before its status line", detectInGateway("TestStartedResponseSendsItsStatusBeforeItWaits"), []edit{
+			{blocks, "_ = http.NewResponseController(w.ResponseWriter).Flush()", ""},
 		}},
 		{"a started response stops waiting for memory", detectInGateway("TestStartedResponseWaitsForMemoryAsLongAsItsClient"), []edit{
 			{blocks, "timeout = math.MaxInt64", "timeout = min(math.MaxInt64, blockRetryTimeout)"},

@@ -107,6 +107,8 @@ func (w *treeResponse) waitForMemory(refusedBytes int) error {
 	timeout := memoryWaitTimeout
 	if w.hasStarted {
 		timeout = math.MaxInt64
+		// The status line may still be in net/http's buffer. A failed write cancels the request's context.
+		w.timeWrite(0, func() { _ = http.NewResponseController(w.ResponseWriter).Flush() })
 		w.setWriteDeadline(time.Time{}) // The next write sets it again.
 	}
 	budget := w.budget

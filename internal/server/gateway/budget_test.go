@@ -83,7 +83,8 @@ func TestLinksAreAdmittedBeforeTheyAreDecoded(t *testing.T) {
 		t.Errorf("a block of 2 million links got %s, expected the memory limit", body)
 	}
 	path = storeDirectory(node, "", 10_000)
-	must(0, must(g.readBudget.startDownload(nil)).ReserveDecoded(largeReadLimitBytes-1<<20))
+	fillMediumShare(g.readBudget)
+	must(0, must(g.readBudget.startDownload(nil)).ReserveDecoded(largeReadLimitBytes-mediumReadShareBytes-1<<20))
 	node.Store(nil, 7)
 	expectStatus(t, g, newRequest("GET", path+"000001", nil), 200)
 	expectStatus(t, g, newRequest("GET", path, nil), 429)
@@ -117,7 +118,8 @@ func failReads(node *fakenode.Node, count int64, err error, isAffected func(reco
 func TestTreeHeadOutlastsTemporaryFailures(t *testing.T) {
 	node := fakenode.New()
 	path, g := importFiles(t, node, map[string][]byte{"large": generateBytes(1 << 20)})+"/large", New(Config{Node: node})
-	must(0, must(g.readBudget.startDownload(nil)).reserve(largeReadLimitBytes-1<<20))
+	fillMediumShare(g.readBudget)
+	must(0, must(g.readBudget.startDownload(nil)).reserve(largeReadLimitBytes-mediumReadShareBytes-1<<20))
 	expectStatus(t, g, newRequest("GET", path, nil), 429)
 	for _, err := range []error{api.ErrBusy, api.ErrUnavailable} {
 		failReads(node, 3, err, func(record.Key) bool { return true })

@@ -62,8 +62,7 @@ func TestLargeDocumentLastsWhileItProgresses(t *testing.T) {
 
 func TestLargeResponsesShareABudget(t *testing.T) {
 	g := newLargeNetworkGateway()
-	other := must(g.documentBudget.startDownload(httptest.NewRecorder()))
-	must(0, other.reserve(largeReadLimitBytes))
+	other := must(g.documentBudget.addDownload(httptest.NewRecorder(), priorityRecord, mediumReadLimitBytes, budgetBytes))
 	expectStatus(t, g, newRequest(http.MethodGet, "/v1/status", nil), http.StatusOK)
 	for _, expected := range []int{http.StatusTooManyRequests, http.StatusOK} {
 		for _, target := range []string{"/v1/members", "/v1/network", "/v1/local/keys"} {

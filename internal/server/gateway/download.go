@@ -17,8 +17,6 @@ const (
 	largeReadLimitBytes = budgetBytes * 3 / 4
 	// decodedLimitBytes is the part up to which blocks may be decoded and admitted downloads may grow, so that new downloads block neither.
 	decodedLimitBytes = budgetBytes * 7 / 8
-	// Downloads of up to maxSmallReadBytes, the chunk size of an import, may together take smallReadShareBytes whatever the others hold or wait for.
-	maxSmallReadBytes, smallReadShareBytes = 256 << 10, budgetBytes / 16
 	// While reads are refused, a download is closed if its client accepts less than writeChunkBytes per defaultDownloadStallTimeout.
 	writeChunkBytes             = 256 << 10
 	defaultDownloadStallTimeout = 5 * time.Second
@@ -90,10 +88,13 @@ func (b *readBudget) startDownload(w http.ResponseWriter) (*download, error) {
 func (b *readBudget) addDownload(w http.ResponseWriter, priority downloadPriority, prepaidBytes, limitBytes int) (*download, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	started := &download{ResponseWriter: w, budget: b, downloadShare: downloadShare{prepaidBytes: prepaidBytes}, priority: priority}
+	if b.usedBytes+prepaidBytes > limitBytes {
+		limitBytes = max(limitBytes, started.getClassLimitLocked(started.downloadShare))
+	}
 	if err := b.reserveLocked(prepaidBytes, limitBytes); err != nil {
 		return nil, err
 	}
-	started := &download{ResponseWriter: w, budget: b, downloadShare: downloadShare{prepaidBytes: prepaidBytes}, priority: priority}
 	b.downloads[started] = struct{}{}
 	return started, nil
 }
@@ -118,7 +119,7 @@ func (b *readBudget) reserveLocked(byteCount, limitBytes int) error {
 	return newError(schema.CodeBusy, "reads in progress hold %d bytes, and %d more exceed the limit of %d", b.usedBytes, byteCount, max(limitBytes, 0))
 }
 
-// resizeLocked replaces the share of d, unless that takes the budget past limitBytes. mayWait lets the response wait for a refused share.
+// resizeLocked replaces the share of d, unless that takes the budget past limitBytes and the limit of its readClass. mayWait lets the response wait for a refused share.
 func (d *download) resizeLocked(share downloadShare, limitBytes int, mayWait bool) error {
 	if d.isFinished {
 		return context.Canceled // A file's read-ahead can outlive its request.
@@ -126,7 +127,11 @@ func (d *download) resizeLocked(share downloadShare, limitBytes int, mayWait boo
 	if share.getChargedBytes() > largeReadLimitBytes {
 		return newError(schema.CodeBadRequest, "the blocks and their links take more than the limit of %d bytes in memory; use \"fenwick export\"", largeReadLimitBytes)
 	}
-	err := d.budget.reserveLocked(share.getChargedBytes()-d.getChargedBytes(), limitBytes)
+	addedBytes := share.getChargedBytes() - d.getChargedBytes()
+	if addedBytes > 0 && d.budget.usedBytes+addedBytes > limitBytes {
+		limitBytes = max(limitBytes, d.getClassLimitLocked(share))
+	}
+	err := d.budget.reserveLocked(addedBytes, limitBytes)
 	if err == nil {
 		d.budget.yieldedBytes += share.yieldedBytes - d.yieldedBytes
 		d.downloadShare = share
@@ -155,23 +160,7 @@ func (d *download) reserveBlocksLocked(byteCount int) error {
 	default:
 		limitBytes = d.budget.getRecordLimitLocked()
 	}
-	if chargedBytes := share.getChargedBytes(); d.budget.usedBytes+chargedBytes > limitBytes && d.fitsSmallReadShareLocked(chargedBytes) {
-		limitBytes = budgetBytes
-	}
 	return d.resizeLocked(share, limitBytes, false)
-}
-
-// fitsSmallReadShareLocked reports whether d, with chargedBytes, is a small read, and those above minRequestBytes stay within smallReadShareBytes.
-func (d *download) fitsSmallReadShareLocked(chargedBytes int) bool {
-	if chargedBytes <= minRequestBytes || chargedBytes > maxSmallReadBytes {
-		return false
-	}
-	for other := range d.budget.downloads {
-		if otherBytes := other.getChargedBytes(); other != d && otherBytes > minRequestBytes && otherBytes <= maxSmallReadBytes {
-			chargedBytes += otherBytes
-		}
-	}
-	return chargedBytes <= smallReadShareBytes
 }
 
 // getRecordLimitLocked returns the limit of usedBytes for a read of a record. These reads together leave waitingBytes free for when

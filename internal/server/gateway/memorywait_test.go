@@ -68,9 +68,16 @@ func (r interruptedResponse) Write(data []byte) (int, error) {
 func fillBudget(b *readBudget) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	freeBytes := decodedLimitBytes - b.usedBytes
+	freeBytes := mediumReadLimitBytes - b.usedBytes
 	b.usedBytes += freeBytes
 	return freeBytes
+}
+
+// fillMediumShare starts downloads that hold the whole share of medium reads.
+func fillMediumShare(b *readBudget) {
+	for range mediumReadShareBytes / maxMediumReadBytes {
+		must(b.addDownload(nil, priorityAdmitted, maxMediumReadBytes, budgetBytes))
+	}
 }
 
 func waitUntil(t *testing.T, description string, isDone func() bool) {
@@ -138,6 +145,7 @@ func TestDownloadsThatFillTheBudgetAllFinish(t *testing.T) {
 func TestNewTreeRequestsYieldToWaitingResponses(t *testing.T) {
 	node := fakenode.New()
 	g, targets := New(Config{Node: node}), storeGrowingTrees(node)
+	fillMediumShare(g.readBudget)
 	g.readBudget.addWaitingBytes(largeReadLimitBytes)
 	for _, target := range targets {
 		expectStatus(t, g, newRequest("GET", target, nil), 429)
@@ -173,9 +181,10 @@ func startWaitingResponse(ctx context.Context, budget *readBudget, refusedBytes 
 func TestWaitingResponseRefusesNewTreeRequestsForABoundedTime(t *testing.T) {
 	const shareBytes = 115 << 20
 	node := fakenode.New()
-	target := "/ipfs/" + storeChunk(node, 0, 1<<20).Cid.String()
+	target := "/ipfs/" + storeChunk(node, 0, 2<<20).Cid.String()
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Config{Node: node})
+		fillMediumShare(g.readBudget)
 		holder := must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, shareBytes, budgetBytes))
 		result := startWaitingResponse(t.Context(), g.readBudget, shareBytes)
 		time.Sleep(119 * time.Second)
@@ -230,15 +239,15 @@ func TestSmallReadsSucceedWhileStartedResponsesFillTheBudget(t *testing.T) {
 	const chunkBytes = 256 << 10
 	node := fakenode.New()
 	g := New(Config{Node: node})
-	must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, decodedLimitBytes, budgetBytes))
+	must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, budgetBytes-smallReadShareBytes, budgetBytes))
 	g.readBudget.addWaitingBytes(largeReadLimitBytes)
 	for size, expected := range map[int]int{chunkBytes: 200, chunkBytes + 1: 429} {
 		expectStatus(t, g, newRequest("GET", "/ipfs/"+storeChunk(node, 0, size).Cid.String(), nil), expected)
 		expectStatus(t, g, newRequest("GET", recordPathPrefix+node.Store(generateBytes(size), 7).String(), nil), expected)
 	}
-	waitUntil(t, "the reads have released their shares", func() bool { return getUsedBytes(g) == decodedLimitBytes })
+	waitUntil(t, "the reads have released their shares", func() bool { return getUsedBytes(g) == budgetBytes-smallReadShareBytes })
 	admittedCount := 0
-	for must(g.readBudget.startDownload(httptest.NewRecorder())).reserve(chunkBytes) == nil {
+	for must(g.readBudget.addDownload(nil, priorityRecord, 0, budgetBytes)).reserve(chunkBytes) == nil {
 		admittedCount++
 	}
 	if admittedCount != 64 {

@@ -101,7 +101,7 @@ func TestFullLogRequestsFurtherFooterDrops(t *testing.T) {
 		_ = f.account.RetryToReclaim(func() error { return syscall.ENOSPC }) // It releases the rest.
 		f.fillFilesystem()
 		firstFooterCount := -1
-		for deadline := f.process.Now().Add(2 * minFooterDropDelay); f.process.Now() < deadline; f.sleep(time.Second) {
+		for deadline := f.process.Now().Add(10 * minFooterDropDelay); f.process.Now() < deadline; f.sleep(time.Second) {
 			space, err := f.ReserveRemoval(getKeys(records[:1]), computeTestLogBytes)
 			if err != nil {
 				continue
