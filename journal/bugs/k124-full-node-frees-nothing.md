@@ -48,7 +48,7 @@ That ends both the stall of a surplus under 1/256 and that of a node whose whole
 On real processes, another program took every `reserve*` file and, for 15 s, each freed block, from a node with 60,000 records of 1 KiB. Before, the node on ext4 deleted nothing.
 A first version dropped footers only for removals, and stalled after 747 and 1,786 deletions, behind a compaction without space. Now about 13,500 surplus records took 105 s on ext4 and 147 s on XFS, in single runs, mostly in the delay after the drops that the program took.
 
-It costs that scan at each start of a node that stays full. Later damage to an entry's header there is a loss without a known key. No format changes.
+It costs that scan at each start of a node that stays full. No format changes.
 Appending the steps of a compaction to one open segment would also have removed their padding, but needs a second way to move records, and helps no node without a reserve. It was not built.
 
 **Open: a program that keeps taking the freed space** (`TestKnownBugTakenReserveBlocksAFullStore`). Footers do not help, because their blocks also pass through the filesystem's free space.
@@ -56,10 +56,15 @@ A deletion must first extend the prune log (P5), and blocks move between files w
 A fix would have to recycle dead segments as files of the prune log, the tombstone log and the compactions, which changes all three formats, and fails on btrfs, where every overwrite allocates. It was not built.
 On btrfs a truncation frees only whole extents, so footers are kept there, and a node whose reserve was taken needs some space from its operator.
 
-**Open: XFS cannot create the log's file** (`TestKnownBugUncreatableLogFileStallsPruningSilently`). A tester, a model that did not write the code, had another program take the reserve of a full node once. The stores had about 84 MB, in records of 12,000 or 40,000 bytes.
+**Damage after a footer drop counted as a loss.** A tester, a model that did not write the code, flipped one bit of a record in such a segment. With the footer that was one damaged record. Without it the scan found a gap, and the node counted as a replaced disk.
+The scan of a segment that the catalog lists as sealed now indexes such an entry as damaged, if its header is valid, or if its data hashes to the header's key or reproduces its checksum. That is what the footer would have stated.
+A blank sector, a truncation, a read error or an incomplete log remains a loss, because an incomplete copy or a lost tombstone can explain it. So does damage to both header and data, which leaves no key.
+The tests are `TestDamageAfterAFooterDropIsNoLoss` and `TestUnidentifiedDamageAfterAFooterDropIsALoss`.
+
+**XFS could not create the log's file.** A tester, a model that did not write the code, had another program take the reserve of a full node once. The stores had about 84 MB, in records of 12,000 or 40,000 bytes.
 In 4 of 4 runs on XFS, the first request for footer drops freed 19 to 41 blocks, too few to create a file. 2 or 3 footers remained, but no second request followed in 100 to 140 s, and nothing was pruned. The status said "cannot write the prune log", with health ok and no alarm. With the reserve, or on ext4, the node pruned. c80ea2a7 stalls too.
-Those blocks suffice for `ReserveRemoval`, which records a success of `stepRemoval`. The `ENOSPC` of `reserveLog` in `proveAndDelete` never reaches `recordReclaimResult`, on which both the next request and the alarm depend.
-The tester proposes to report `ErrFull` from `reserveLog` and `commitAudit` as a failure of `stepRemoval`, and to record that step's success only at the removal. That has not been built, or tried on XFS.
-The test shows the unreported failure, which no longer shows in a patched build that reports the error of `reserveLog`. A fix also needs a test in which the second request frees enough for the file.
+Those blocks sufficed for `ReserveRemoval`, which recorded a success of `stepRemoval`. The `ENOSPC` of `reserveLog` never reached `recordReclaimResult`, on which both the next request and the alarm depend.
+Now each `ErrFull` of an audit's log writes is a failure of that step, and its success is recorded at the end of the audit. In the same case on XFS, the alarm was raised within 40 s, a second request followed, and the node had pruned everything 65 s after the first.
+The tests are `TestUncreatableLogFileIsReportedAsAFailedRemoval` and `TestFullLogRequestsFurtherFooterDrops`.
 
 **Tests.** `TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters`, `TestStoreWithoutAReserveFreesSpace`, `TestDroppedFootersReturnOnlyWithSpace`, `TestModelWithDroppedFooters`, `TestFullStoreFreesTheSpaceOfScatteredRecords`, `TestPruningOfTinyRecordsGainsSpace`, `TestStateCannotTakeTheReserveOfCompactions`, `TestOutcomeIsLoggedOnceThereIsSpace`, `TestBlockedCompactionIsReportedUntilItSucceeds`, and the mutations `removalspace`.

@@ -41,6 +41,12 @@ func init() {
 		{"footers are dropped without a limit", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/footerdrop.go", " || now < s.footerDrops.dueAt", ""}}},
 		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/recover.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
 		{"a full log drops no footer", byStore("TestFullLogRequestsFurtherFooterDrops"), []edit{{space, "if !r.isLogFull {", "if true {"}}},
+		{"damage without a footer is a loss", byStore("TestDamageAfterAFooterDropIsNoLoss"), []edit{
+			{"storage/store/damagedentries.go", "if !isIdentified {", "if !isIdentified || true {"},
+		}},
+		{"any gap without a footer is a damaged record", byStore("TestUnidentifiedDamageAfterAFooterDropIsALoss"), []edit{
+			{"storage/store/damagedentries.go", "isIdentified = key == record.Key(header[16:]) ||", "isIdentified = true ||"},
+		}},
 		{"an outcome is not repeated", byPruner("TestOutcomeIsLoggedOnceThereIsSpace"), []edit{{commit, "errors.Is(err, quota.ErrFull) &&", "errors.Is(err, quota.ErrFull) && false &&"}}},
 	})
 	registerMutations("stop", []mutation{

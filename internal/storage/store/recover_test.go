@@ -218,6 +218,9 @@ func FuzzSegmentParser(f *testing.F) {
 		}
 		parser, tombstones := segmentParser{file: bytes.NewReader(file), salt: testSalt}, extentSet{}.add(extent{deadStart, deadEnd})
 		content := parser.parse(uint32(len(file)), tombstones, nil)
+		if len(content.footerSpans) == 0 {
+			parser.addDamagedEntries(&content, uint32(len(file)), tombstones)
+		}
 		coveredBytes, end := content.dead.getLength(), uint32(0)
 		for _, entry := range content.entries {
 			span := entry.getExtent()
