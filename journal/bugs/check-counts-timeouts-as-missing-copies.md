@@ -7,3 +7,11 @@
 - **Limit.** The count of an `ok` record remains a lower bound: in those runs up to 29% showed 5/7 or 6/7. At 5 Mbit/s all showed 7/7.
 - **Tests.** `TestTimeoutOfAChallengeIsUnfinishedWork`, `TestCheckDoesNotCountTimeoutsAsMissingCopies`, `TestVerdictThatDependsOnUnfinishedChallengesIsUnknown`.
 - **Cost.** Those checks took 123 to 145 s against 133 to 138 s at 1.5 Mbit/s, and 242 to 311 s against 176 to 270 s at 1 Mbit/s.
+
+## Members that do not vote
+
+- **Found by** a model that did not write the code. While a group caught up, `/v1/check` reported 0 provers for a saved record, without an error.
+- **Cause.** A member that is catching up, or has no lease, refuses a challenge without looking at its store. That counted as a missing copy.
+- **Fix.** It counts in `unfinished_count`. With fewer than 5 answers the result is "not checked", and names that cause.
+- **Cost.** A record that such members really lack is `unknown` instead of `low` until they vote.
+- **Test.** `TestCheckDoesNotCountNonVotersAsMissingCopies`.

@@ -110,7 +110,7 @@ func (r checkResult) print(progress *progress, asJSON bool) error {
 	if r.Error != "" {
 		progress.printMessage("%s: %s", r.Key, r.Error)
 	} else if r.Verdict == verdictUnknown {
-		progress.printMessage("%s: %d holders did not answer in time, or in the same close group", r.Key, r.UnfinishedCount)
+		progress.printMessage("%s: %d holders were late, not voting, or in another close group", r.Key, r.UnfinishedCount)
 	} else if !r.Saved && r.CopyCount >= quorum.Write {
 		progress.printMessage("%s: not saved: its close group needs more than %d copies while revoked members have not handed over", r.Key, r.CopyCount)
 	}

@@ -85,7 +85,7 @@ type CopyCheck struct {
 	Provers []placement.Position `json:"provers"`
 	// Saved means what the acknowledgement of a write means: a write quorum of the provers may give receipts.
 	Saved bool `json:"saved"`
-	// UnfinishedCount is the members without a proof that were busy, late, in another view, or stalled but not yet down. They may have the record.
+	// UnfinishedCount is the members without a proof that were busy, late, not voting, in another view, or stalled but not yet down. They may have the record.
 	UnfinishedCount int `json:"unfinished_count,omitempty"`
 	// NotFound is the authoritative answer that the record is not stored.
 	NotFound bool `json:"not_found,omitempty"`

@@ -111,6 +111,9 @@ func NewMutex(runtime Runtime) Mutex { return Mutex{NewSemaphore(runtime, 1)} }
 // Lock blocks until the caller holds the mutex.
 func (m Mutex) Lock() { m.semaphore.Acquire() }
 
+// TryLock is Lock, except that it returns false after timeout.
+func (m Mutex) TryLock(timeout time.Duration) bool { return m.semaphore.TryAcquire(timeout) }
+
 // Unlock releases the mutex.
 func (m Mutex) Unlock() { m.semaphore.Release() }
 

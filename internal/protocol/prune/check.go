@@ -37,6 +37,7 @@ const (
 	firstCheckRetryDelay = 50 * time.Millisecond
 
 	textTimeout      = api.NotCheckedPrefix + "the request timed out"
+	textNotVoting    = api.NotCheckedPrefix + "members of the record's close group are catching up or have no lease"
 	textViewMismatch = api.NotCheckedPrefix + "the members disagree about the record's close group"
 )
 
@@ -288,7 +289,7 @@ func (c *copyCheck) requestProofs(self placement.Position, copies []*challengedC
 // updateResult replaces the record's result, unless that would replace a saved one by an error.
 func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 	result := api.CopyCheck{Key: r.result.Key, Provers: []placement.Position{}}
-	answerCount, receiptCount, isDisputed := 0, 0, false
+	answerCount, receiptCount, isDisputed, unfinishedText := 0, 0, false, textTimeout
 	r.stalledHolders, r.hasSkippedHolder = nil, false
 	for _, current := range r.copies {
 		switch current.status {
@@ -300,6 +301,8 @@ func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 			answerCount++
 		case wire.StatusBusy, wire.StatusViewMismatch, wire.StatusUnknownPeer:
 			result.UnfinishedCount++
+		case wire.StatusNotVoting:
+			result.UnfinishedCount, unfinishedText = result.UnfinishedCount+1, textNotVoting
 		}
 		r.hasSkippedHolder = r.hasSkippedHolder || current.isSkipped
 		if isDisputed = isDisputed || current.hasOtherView; current.isStalled {
@@ -315,7 +318,7 @@ func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 	case r.needsChallenge && !result.Saved:
 		result.Error = textViewMismatch
 	case result.UnfinishedCount > 0 && !r.revoked.IsSaved(answerCount):
-		result.Error = textTimeout
+		result.Error = unfinishedText
 	}
 	if result.Error == "" || !r.result.Saved {
 		r.result = result

@@ -40,6 +40,23 @@ func TestCheckRepeatsProofsWithoutReceipts(t *testing.T) {
 	}
 }
 
+// A member that is catching up, or has no lease, refuses a challenge without looking at its store.
+func TestCheckDoesNotCountNonVotersAsMissingCopies(t *testing.T) {
+	for nonVoterCount, expectedError := range map[int]string{2: "", 3: textNotVoting, quorum.GroupSize: textNotVoting} {
+		n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)
+		n.addCellSurplus(1)
+		for _, node := range n.nodes[:nonVoterCount] {
+			node.intercept = func(request transport.Message) (transport.Message, bool) {
+				return wire.StatusNotVoting.NewReply(), wire.Method(request.Kind) == wire.MethodProveCopies
+			}
+		}
+		check := n.checkSurplus(func(int) time.Duration { return 0 })[0]
+		if check.Error != expectedError || check.UnfinishedCount != nonVoterCount || check.Saved != (expectedError == "") {
+			t.Errorf("the check is %+v, expected UnfinishedCount %d and the error %q", check, nonVoterCount, expectedError)
+		}
+	}
+}
+
 // "fenwick check --min-copies 7" must not call such a record low.
 func TestCheckCountsAnotherViewAsUnfinished(t *testing.T) {
 	n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)

@@ -22,6 +22,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
+// ledgerWaitTimeout bounds the wait of a redemption behind another call's disk operation, so that a hung disk holds one handler at most.
+const ledgerWaitTimeout = 5 * time.Second
+
+var errLedgerBusy = errors.New("the ledger is busy")
+
 // Table is the subset of membership.Service that a registrar reads.
 type Table interface {
 	ListMembers() []*identity.Member
@@ -111,6 +116,9 @@ func (s *Service) HandleRedeem(applicant identity.PublicKey, request *wire.Redee
 		return wire.StatusNotVoting.NewReply()
 	}
 	certificate, err := s.redeem(applicant, request)
+	if errors.Is(err, errLedgerBusy) { // The applicant repeats the request, unlike after a refusal.
+		return wire.StatusBusy.NewReply()
+	}
 	var networkFile []byte
 	if err == nil {
 		networkFile, err = formatNetworkFile(*s.config.Network, s.config.Table.ListMembers(), s.config.GetStatements())
@@ -125,7 +133,9 @@ func (s *Service) HandleRedeem(applicant identity.PublicKey, request *wire.Redee
 }
 
 func (s *Service) redeem(applicant identity.PublicKey, request *wire.RedeemInvitation) (certificate identity.Certificate, _ error) {
-	s.mutex.Lock()
+	if !s.mutex.TryLock(ledgerWaitTimeout) {
+		return certificate, errLedgerBusy
+	}
 	defer s.mutex.Unlock()
 	if err := s.requireLedger(); err != nil {
 		return certificate, err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/codec"
@@ -272,4 +273,24 @@ func repeatSlots[Value any](file *slotFile[Value], slotCount int) error {
 		_, err = file.file.WriteAt(content, index*file.slotSize)
 	}
 	return errors.Join(err, file.file.Sync())
+}
+
+func TestRedemptionIsRefusedWhileTheDiskHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, fs, resumed := newFixture(t, 10, 100), memfs.New(1), make(chan struct{})
+		registrar := f.startRegistrar(0, fs)
+		request := f.createRequest(registrar)
+		fs.SetInterceptor(func(memfs.Operation, string) error { <-resumed; return nil })
+		statuses := make(chan wire.Status, 2)
+		for range cap(statuses) {
+			go func() { statuses <- wire.Status(registrar.HandleRedeem(identity.PublicKey{1}, request).Kind) }()
+		}
+		time.Sleep(10 * time.Second)
+		if len(statuses) != 1 || <-statuses != wire.StatusBusy {
+			t.Error("the request behind the hung write has not been answered with StatusBusy")
+		}
+		close(resumed)
+		<-statuses
+		f.redeem(registrar, 1, request, "")
+	})
 }

@@ -145,7 +145,7 @@ paths:
                         key: *hex
                         provers: {type: array, items: *hex}
                         saved: {type: boolean, description: The record is as safe as after a 201.}
-                        unfinished_count: {type: integer, description: Holders without a proof that were busy or answered too late.}
+                        unfinished_count: {type: integer, description: "Holders without a proof that were busy, late, not voting or in another view."}
                         not_found: {type: boolean, description: The record is not stored.}
                         withheld: {type: boolean, description: The record is on the gateway's denylist.}
                         error: {type: string, description: The record could not be read.}
