@@ -30,4 +30,13 @@
 - **Test.** `TestNewRecordReadsYieldToAWaitingResponse`, `TestWaitingResponseRefusesNewTreeRequestsForABoundedTime`, `TestRecordReadsKeepAShareBesideWaitingResponses`,
   `TestSmallReadsSucceedWhileStartedResponsesFillTheBudget`.
 - **Cost.** During those 2 minutes, as few as 8 records of 4 MiB are read at a time. After them the response has no priority, and continues once the load leaves its memory free.
-  Larger reads still get 429 while started responses fill the budget, which lasts longer now that none is cut off.
+
+## Slow CAR downloads refused files under a path
+
+- **Found by** a fourth model that did not write the code. Beside 3 slow readers of that CAR file, an imported file of 256 KiB, or of 100 kB among 1,000 entries, got 429 for 150 s. One CAR client got no status line for 170 s.
+- **Cause.** The share for small reads counted the path's directories, and applied neither to decoding nor to any stream. A started response waited with its header in the buffer of net/http.
+- **Fix.** Every reservation can use the share of its `readClass`: reads of up to 256 KiB, lookups of up to 4 MiB, and any read of up to 8 MiB. Their limits descend, so slow streams cannot take the part of lookups, nor those the part of small reads. A started response flushes before it waits.
+- **Why each still finishes.** The 32 MiB of medium reads fit beside the largest need of 192 MiB. The other classes exceed that only for responses of one block.
+- **Rejected.** Limiting all large responses to 192 MiB together, which makes more of them wait and repeat their walk. One larger class for small reads, which 16 slow readers of 1 MiB would fill.
+- **Test.** `TestTreesAreReadBesideLargeDownloads`, `TestEachReadClassKeepsAPartOfTheBudget`, `TestStartedResponseSendsItsStatusBeforeItWaits`. In the tester's case all 2,032 reads succeed.
+- **Cost.** A large CAR response can now start in the medium share and then pause, where it got 429. With every class full, requests of up to 64 KiB have no part of their own. Enough slow clients still fill any class, and reads above 8 MiB get 429 while large responses fill the budget.
