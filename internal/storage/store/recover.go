@@ -299,7 +299,7 @@ func (l *segmentLoader) loadSegment(loaded *segment, footer cachedFooter) (err e
 	}
 	logged := l.logContent.getGaps(loaded.salt).getExtents()
 	content := l.parser.parse(parsedSize, tombstones, logged)
-	if cataloged := l.logContent.catalog[loaded.salt]; !isSealed && cataloged.isSealed && !l.parser.hasReadError &&
+	if cataloged := l.logContent.catalog[loaded.salt]; cataloged.isSealed && !isSealed && !l.parser.hasReadError &&
 		!l.logContent.showsLoss(loaded.salt) && !l.logContent.mayLackTombstones(loaded.salt) {
 		l.parser.addDamagedEntries(&content, min(size, cataloged.dataEnd), l.logContent.getExplainedData(loaded.salt))
 	}
