@@ -36,15 +36,16 @@ func init() {
 			{"protocol/membership/persist.go", "MissedActivations: localState.missedActivations,", ""},
 		}},
 		{"a member with a lost table vouches for its activation", detectBy("TestTableWithTheLaterJoinersIsNoSourceOfTombstones"), []edit{
-			{"protocol/membership/missedactivations.go", " && reply.HasTableOfActivation", ""},
+			{"protocol/membership/missedactivations.go", " || !reply.HasTableOfActivation && !reply.HasNoTableLoss", ""},
+			{"protocol/membership/missedactivations.go", "return reply.HasTableOfActivation", "return true"},
 		}},
 		{"no member vouches for its activation", detectBy("TestPowerLossDuringActivationsLeavesASourceOfTombstones"), []edit{
-			{"protocol/membership/missedactivations.go", "reply.HasTableOfActivation", "false"},
+			{"protocol/membership/missedactivations.go", "return reply.HasTableOfActivation", "return false"},
 		}},
 		{"no member copies every table", detectBy("TestJoinsAfterAnOutageLeaveASourceOfTombstones"), []edit{
 			{"protocol/membership/missedactivations.go", "\t\th.copyEveryTable()\n", ""},
 		}},
-		{"a lost table is not reported", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
+		{"a lost table is not reported", detectBy("TestEmptiedFounderReportsItsLostTable"), []edit{
 			{"protocol/membership/service.go", " || s.tableState == lifecycle.TableLost", ""},
 		}},
 		{"a restored table is not reported", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
@@ -54,10 +55,16 @@ func init() {
 			{"protocol/membership/persist.go", " HasLostTable: localState.hasLostTable,", ""},
 		}},
 		{"some tables repair an outdated one", detectByTest("rules/lifecycle", "TestRepairNeedsEveryPresentTable"), []edit{
-			{"rules/lifecycle/history.go", "; !isCopied {", "; !isCopied && false {"},
+			{"rules/lifecycle/history.go", "return !copied.Recent[member.Position()]", "return false"},
 		}},
 		{"departed members hide no tombstone", detectByTest("rules/lifecycle", "TestRepairNeedsEveryPresentTable"), []edit{
-			{"rules/lifecycle/history.go", "positions := slices.Clone(m)", "var positions MissedActivations"},
+			{"rules/lifecycle/history.go", "if !slices.Contains(copied.Intact, position) {", "if !slices.Contains(copied.Intact, position) && copied.Recent[position] {"},
+		}},
+		{"copied activations are not saved", detectBy("TestJoinsAfterAnOutageLeaveASourceOfTombstones"), []edit{
+			{"protocol/membership/persist.go", " CopiedActivations: localState.copiedActivations,", ""},
+		}},
+		{"a copy covers a later activation", detectBy("TestCopyDoesNotCoverALaterActivation"), []edit{
+			{"protocol/membership/missedactivations.go", "s.copiedActivations.Remove(position)", "s.copiedActivations"},
 		}},
 		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
 	})

@@ -8,20 +8,18 @@ import (
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
-// hasSourceAfterLosingNewcomers stops lostCount of the newcomers for good while a member is paused, and then resumes that member.
+// hasSourceAfterLosingNewcomers stops lostCount of the newcomers for good before any member has copied their tables.
 func hasSourceAfterLosingNewcomers(t *testing.T, lostCount int) bool {
-	n, _ := activateWithoutSource(t)
-	remainingCount := len(n.services) - lostCount
-	for _, process := range n.processes[remainingCount:] {
-		process.Pause()
-	}
+	n, _ := activateDuringFirstRound(t)
+	n.scheduler.RunFor(activationGossipDuration)
+	n.stopNewcomers(lostCount)
 	n.processes[11].Resume()
 	n.scheduler.RunFor(6 * n.file.DepartureTimeout())
-	return slices.ContainsFunc(n.services[:remainingCount], func(service *Service) bool { return service.GetLocalState().hasEveryTombstone() })
+	return slices.ContainsFunc(n.services, func(service *Service) bool { return service.GetLocalState().hasEveryTombstone() })
 }
 
 // See journal/bugs/joins-leave-no-tombstone-source.md.
-func TestKnownBugDepartedNewcomersLeaveNoSourceOfTombstones(t *testing.T) {
+func TestKnownBugUncopiedNewcomersLeaveNoSourceOfTombstones(t *testing.T) {
 	if !hasSourceAfterLosingNewcomers(t, 2) {
 		t.Fatal("no member is a source of tombstones after the loss of 2 newcomers, expected one")
 	}

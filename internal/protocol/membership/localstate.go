@@ -45,6 +45,8 @@ type LocalState struct {
 	MayLackTombstones bool
 	// missedActivations is empty if the table was lost, and once it is current and not outdated. Both fields survive restarts.
 	missedActivations lifecycle.MissedActivations
+	// copiedActivations has those of missedActivations that are lifecycle.CopiedTables.Intact. It survives restarts.
+	copiedActivations lifecycle.MissedActivations
 	// hasLostTable is true from a start with lifecycle.TableLost, or the adoption of a later own record, until the node hasEveryTombstone.
 	// It survives restarts. A newcomer has lost nothing, although it MayLackTombstones.
 	hasLostTable bool
@@ -125,6 +127,9 @@ func (p *localStatePublisher) updateLocalState(change func(*LocalState)) {
 		localState.IntactSince = p.runtime.Now()
 	}
 	localState.hasLostTable = localState.hasLostTable && !localState.hasEveryTombstone()
+	if len(localState.missedActivations) == 0 {
+		localState.copiedActivations = nil
+	}
 	// What a joining node copied before a lapse is stale, although it is not responsible for those keys yet.
 	hasStaleCopies := localState.hasLapsed && localState.Self.GetState() == identity.StateJoining
 	if localState.HasLease(p.runtime.Now()) && !hasStaleCopies {

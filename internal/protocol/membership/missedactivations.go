@@ -13,7 +13,8 @@ import (
 
 // This file applies lifecycle.MissedActivations. An outdated table is usually repaired from a member that hasEveryTombstone.
 // After a power loss during a wave of joins every table can be outdated, so the node also asks the members whose activations it has missed.
-// Those may have found no source either. The node then copies the table of every member, which suffices if at most 2 are lost.
+// Those may have found no source either. The node then copies the table of every member, which suffices
+// if it has had the intact tables of all but 2 of the missed ones. It copies those first, because they can depart while another member is silent.
 
 // hasLostTombstones reports whether the node may lack tombstones because it has lost its table.
 func (s *LocalState) hasLostTombstones() bool {
@@ -26,7 +27,7 @@ func (s *LocalState) missesActivations(now sched.Instant) bool {
 }
 
 func (s *LocalState) addMissedActivation(position placement.Position) {
-	s.missedActivations = s.missedActivations.Add(position)
+	s.missedActivations, s.copiedActivations = s.missedActivations.Add(position), s.copiedActivations.Remove(position)
 	s.MayLackTombstones = s.MayLackTombstones || s.missedActivations.IsOutdated()
 }
 
@@ -39,7 +40,7 @@ func (s *LocalState) hasTableOfActivation() bool {
 // It never blocks.
 func (h *heartbeater) startActivatorPoll() {
 	localState := h.publisher.GetLocalState()
-	if !localState.missedActivations.IsOutdated() || !localState.IsTableCurrent || !h.publisher.hasLease() || !h.isPollingActivators.CompareAndSwap(false, true) {
+	if !localState.missedActivations.IsOutdated() || !h.publisher.hasLease() || !h.isPollingActivators.CompareAndSwap(false, true) {
 		return
 	}
 	h.runtime.Go(func() {
@@ -48,9 +49,12 @@ func (h *heartbeater) startActivatorPoll() {
 			if !h.publisher.GetLocalState().missedActivations.IsOutdated() {
 				return
 			}
-			if peer := h.publisher.GetLocalState().GetMember(position); peer != nil && position != h.position && h.copyTableOfActivation(peer) {
+			if peer := h.publisher.GetLocalState().GetMember(position); peer != nil && position != h.position && h.copyTableOfActivation(peer) && localState.IsTableCurrent {
 				h.removeMissedActivation(position)
 			}
+		}
+		if !localState.IsTableCurrent { // The list may still grow. The next round starts another poll.
+			return
 		}
 		h.copyEveryTable()
 		sched.Sleep(h.runtime, getHeartbeatInterval(h.network))
@@ -60,13 +64,35 @@ func (h *heartbeater) startActivatorPoll() {
 // copyTableOfActivation reports whether peer hasTableOfActivation, and the node has its members and tombstones.
 func (h *heartbeater) copyTableOfActivation(peer *identity.Member) bool {
 	reply := h.exchangeAndSendHeartbeat(peer)
-	return reply != nil && reply.HasTableOfActivation && h.tombstones.pullFrom(peer)
+	if reply == nil || !reply.HasTableOfActivation && !reply.HasNoTableLoss || !h.tombstones.pullFrom(peer) {
+		return false
+	}
+	if reply.HasNoTableLoss {
+		h.addCopiedActivation(peer)
+	}
+	return reply.HasTableOfActivation
+}
+
+// addCopiedActivation follows a copy of the intact table of peer. It does nothing if peer may have become active again since.
+func (h *heartbeater) addCopiedActivation(peer *identity.Member) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	known := h.directory.table.FindMember(peer.Position())
+	if known == nil || known.Incarnation != peer.Incarnation || known.GetStateSequence() != peer.GetStateSequence() ||
+		slices.Contains(h.publisher.GetLocalState().copiedActivations, peer.Position()) {
+		return
+	}
+	h.publisher.updateLocalState(func(localState *LocalState) {
+		localState.copiedActivations = localState.copiedActivations.Add(peer.Position())
+	})
+	h.publisher.state.noteChange()
+	h.publisher.state.requestSave()
 }
 
 // copyEveryTable applies lifecycle.MissedActivations.IsRepairedBy. It ends at the first source or silent member.
 func (h *heartbeater) copyEveryTable() {
 	initial := h.publisher.GetLocalState()
-	copied := lifecycle.CopiedTables{h.position: !initial.hasLostTable}
+	copied := lifecycle.CopiedTables{Recent: map[placement.Position]bool{h.position: true}}
 	isApplicable := func() bool { // After a lapse of the lease, the copies may be from before further missed activations.
 		localState := h.publisher.GetLocalState()
 		return localState.missedActivations.IsOutdated() && localState.LeasedAt == initial.LeasedAt && h.publisher.hasLease()
@@ -87,12 +113,16 @@ func (h *heartbeater) copyEveryTable() {
 			h.tombstones.finishTombstoneRestore()
 			return
 		}
-		copied[peer.Position()] = reply.HasNoTableLoss
+		copied.Recent[peer.Position()] = true
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.views.flushView()
-	if localState := h.publisher.GetLocalState(); isApplicable() && localState.missedActivations.IsRepairedBy(copied, localState.Members) {
+	localState := h.publisher.GetLocalState()
+	if copied.Intact = slices.Clone(localState.copiedActivations); !localState.hasLostTable {
+		copied.Intact = append(copied.Intact, h.position)
+	}
+	if isApplicable() && localState.missedActivations.IsRepairedBy(copied, localState.Members) {
 		h.tombstones.clearMissingTombstones()
 	}
 }

@@ -142,18 +142,21 @@ func TestPowerLossDuringActivationsLeavesASourceOfTombstones(t *testing.T) {
 		if !service.GetLocalState().MayLackTombstones {
 			t.Fatalf("the table of member %d is not outdated", index)
 		}
-		// With 3 lost tables, copyEveryTable repairs nothing.
-		service.updateLocalState(func(localState *LocalState) { localState.hasLostTable = index < 3 })
 	}
 	for _, heal := range heals {
 		heal()
 	}
+	n.processes[0].Pause() // Beside a silent member, copyEveryTable repairs nothing.
+	n.services = n.services[1:]
 	n.expectTombstoneSources(true)
 }
 
-// activateWithoutSource restarts 12 founders, and activates 3 newcomers before any table is current.
-// Founder 11 stays paused, which prolongs the first round of heartbeats. backup is the disk of the last newcomer before its activation.
-func activateWithoutSource(t *testing.T) (n *testNetwork, backup *memfs.FS) {
+// activationGossipDuration suffices to spread the activations of activateDuringFirstRound, and ends before that round.
+const activationGossipDuration = 50 * time.Millisecond
+
+// activateDuringFirstRound restarts 12 founders, and activates the newcomers 12 to 14 before any table is current.
+// Founder 11 stays paused, which prolongs the first round of heartbeats. backup is the disk of newcomer 14 before its activation.
+func activateDuringFirstRound(t *testing.T) (n *testNetwork, backup *memfs.FS) {
 	n = startTestNetwork(t, 12)
 	n.scheduler.RunFor(2 * time.Second)
 	for index := range n.services {
@@ -166,13 +169,19 @@ func activateWithoutSource(t *testing.T) (n *testNetwork, backup *memfs.FS) {
 	for _, newcomer := range newcomers {
 		n.changeState(newcomer, identity.StateActive)
 	}
+	return n, backup
+}
+
+// activateWithoutSource is activateDuringFirstRound, followed by enough time to copy the newcomers' tables.
+func activateWithoutSource(t *testing.T) *testNetwork {
+	n, _ := activateDuringFirstRound(t)
 	n.scheduler.RunFor(3 * time.Second)
 	for index, service := range n.services {
 		if index != 11 && !service.GetLocalState().MayLackTombstones {
 			t.Fatalf("member %d has MayLackTombstones = false without the table of member 11, expected true", index)
 		}
 	}
-	return n, backup
+	return n
 }
 
 func TestJoinsAfterAnOutageLeaveASourceOfTombstones(t *testing.T) {
@@ -183,9 +192,28 @@ func TestJoinsAfterAnOutageLeaveASourceOfTombstones(t *testing.T) {
 				n.restartAfterPowerLoss(index)
 			}
 		},
-		"2 members are emptied": func(n *testNetwork) {
-			n.restartWithDisk(0, memfs.New(1))
-			n.restartWithDisk(11, memfs.New(1))
+		"4 founders are emptied": func(n *testNetwork) {
+			for _, index := range []int{0, 1, 2, 11} {
+				n.restartWithDisk(index, memfs.New(1))
+			}
+		},
+		"the newcomers are emptied": func(n *testNetwork) {
+			for index := 12; index < 15; index++ {
+				n.restartWithDisk(index, memfs.New(1))
+			}
+			n.processes[11].Resume()
+		},
+		"the newcomers are evicted": func(n *testNetwork) {
+			n.stopNewcomers(3)
+			n.processes[11].Resume()
+			n.scheduler.RunFor(3 * n.file.DepartureTimeout())
+		},
+		"the newcomers are evicted after a power loss": func(n *testNetwork) {
+			n.stopNewcomers(3)
+			for index := range n.services {
+				n.restartAfterPowerLoss(index)
+			}
+			n.scheduler.RunFor(3 * n.file.DepartureTimeout())
 		},
 		"the paused member is evicted": func(n *testNetwork) {
 			n.scheduler.RunFor(3 * n.file.DepartureTimeout())
@@ -193,7 +221,7 @@ func TestJoinsAfterAnOutageLeaveASourceOfTombstones(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n, _ := activateWithoutSource(t)
+			n := activateWithoutSource(t)
 			endPause(n)
 			n.expectTombstoneSources(true)
 		})
@@ -206,24 +234,65 @@ func (n *testNetwork) restartWithDisk(index int, disk *memfs.FS) {
 	n.startMember(index)
 }
 
-// The third lost table is a founder's or a newcomer's, whose member restarts once more before the others can copy every table.
+// stopNewcomers stops the last count members for good.
+func (n *testNetwork) stopNewcomers(count int) {
+	remainingCount := len(n.services) - count
+	for _, process := range n.processes[remainingCount:] {
+		process.Pause()
+	}
+	n.services = n.services[:remainingCount]
+}
+
+// The 3 newcomers lose their tables before any member has copied them, and the last restarts once more.
 func TestCopyOfEveryTableDoesNotRepairThreeLosses(t *testing.T) {
-	for name, isRestored := range map[string]bool{"a founder is emptied": false, "a newcomer is restored": true} {
+	for name, isRestored := range map[string]bool{"all are emptied": false, "the last is restored": true} {
 		t.Run(name, func(t *testing.T) {
-			n, disk := activateWithoutSource(t)
-			index := 14
-			if !isRestored {
-				index, disk = 2, memfs.New(1)
+			n, disk := activateDuringFirstRound(t)
+			if n.scheduler.RunFor(activationGossipDuration); !isRestored {
+				disk = memfs.New(1)
 			}
-			n.restartWithDisk(0, memfs.New(1))
-			n.restartWithDisk(1, memfs.New(1))
-			n.restartWithDisk(index, disk)
+			n.restartWithDisk(12, memfs.New(1))
+			n.restartWithDisk(13, memfs.New(1))
+			n.restartWithDisk(14, disk)
 			n.scheduler.RunFor(2 * time.Second)
-			n.restartAfterPowerLoss(index)
+			n.restartAfterPowerLoss(14)
 			n.processes[11].Resume()
 			n.expectTombstoneSources(false)
 		})
 	}
+}
+
+// No later own record shows the loss to a founder whose record has never changed.
+func TestEmptiedFounderReportsItsLostTable(t *testing.T) {
+	n := activateWithoutSource(t)
+	n.restartWithDisk(0, memfs.New(1))
+	n.scheduler.RunFor(2 * time.Second)
+	for index, expected := range []bool{false, true} {
+		if actual := n.sendHeartbeat(2, index).HasNoTableLoss; actual != expected {
+			t.Errorf("member %d reports HasNoTableLoss = %t, expected %t", index, actual, expected)
+		}
+	}
+}
+
+// The copies are from before the second activations, which every founder misses as well.
+func TestCopyDoesNotCoverALaterActivation(t *testing.T) {
+	n := activateWithoutSource(t)
+	for _, process := range n.processes[:11] {
+		process.Pause()
+	}
+	n.scheduler.RunFor(n.file.LeaseDuration())
+	for index := 12; index < 15; index++ {
+		n.changeState(index, identity.StateJoining)
+		n.changeState(index, identity.StateActive)
+		n.services[index].updateLocalState(func(localState *LocalState) { localState.hasLostTable = true })
+		for _, founder := range n.services[:12] {
+			founder.storeMembers([]*identity.Member{n.services[index].GetLocalState().Self}, originPulled)
+		}
+	}
+	for _, process := range n.processes[:12] {
+		process.Resume()
+	}
+	n.expectTombstoneSources(false)
 }
 
 // Without a lease a member hears of no eviction, for any length of time.

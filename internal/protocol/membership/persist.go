@@ -138,7 +138,7 @@ func (p *statePersister) takeChanges(hasEveryMember bool) statefile.State {
 		Seal:          p.sealer.buildSeal(localState), Ledger: localState.Ledger.Export(localState.Retained, p.ledgers.readClock()),
 		Unconfirmed: localState.Unconfirmed, IsActivationUnconfirmed: localState.IsActivationUnconfirmed,
 		LaterActivations: slices.Clone(p.confirmation.laterActivations), MayLackTombstones: localState.MayLackTombstones,
-		MissedActivations: localState.missedActivations, HasLostTable: localState.hasLostTable,
+		MissedActivations: localState.missedActivations, CopiedActivations: localState.copiedActivations, HasLostTable: localState.hasLostTable,
 	}
 	p.leases.exportState(&saved)
 	p.grants.exportState(&saved)

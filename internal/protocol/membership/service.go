@@ -113,11 +113,11 @@ func New(config Config) (*Service, error) {
 	isNewFounder := s.tableState == lifecycle.TableInitial && s.isFounder[s.position]
 	isTableLost := s.tableState != lifecycle.TableEstablished && !isNewFounder
 	if isTableLost {
-		saved.MissedActivations = nil
+		saved.MissedActivations, saved.CopiedActivations = nil, nil
 	}
 	s.localState.Store(&LocalState{
 		MayLackTombstones: saved.MayLackTombstones || isTableLost, missedActivations: saved.MissedActivations,
-		hasLostTable: saved.HasLostTable || s.tableState == lifecycle.TableLost,
+		hasLostTable: saved.HasLostTable || s.tableState == lifecycle.TableLost, copiedActivations: saved.CopiedActivations,
 
 		View: view, Ledger: ledger, IntactSince: s.runtime.Now(), Unconfirmed: saved.Unconfirmed, IsAwaitingTombstones: s.tableState != lifecycle.TableEstablished,
 		IsActivationUnconfirmed: saved.IsActivationUnconfirmed && view.Self.GetState() == identity.StateActive,

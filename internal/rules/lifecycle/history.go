@@ -24,22 +24,24 @@ func IsActivation(member, previous *identity.Member) bool {
 // IsOutdated reports whether the table may lack a distant eviction. It takes more activations than dishonest members can feign.
 func (m MissedActivations) IsOutdated() bool { return len(m) >= quorum.Intersecting }
 
-// CopiedTables has each member whose table a node has copied, and whether that table was intact: not known to be lost or restored.
-type CopiedTables map[placement.Position]bool
+// CopiedTables has the members whose tables a node has copied.
+type CopiedTables struct {
+	// Recent were copied under the node's present lease.
+	Recent map[placement.Position]bool
+	// Intact were copied after their latest missed activation, and then knew of no loss or rollback of their tables.
+	Intact []placement.Position
+}
 
 // IsRepairedBy reports whether an outdated table has every tombstone after copied. Each of present may be the last with a tombstone.
-// A lost table may have had one too, and so may a missed member that has departed. Those count like missed activations.
+// A missed member whose intact table was never copied may have taken one with it. Only those show that the table can be from a backup:
+// without any missed activation, it would have been a source beside any number of lost tables.
 func (m MissedActivations) IsRepairedBy(copied CopiedTables, present []*identity.Member) bool {
-	positions := slices.Clone(m)
-	for _, member := range present {
-		if _, isCopied := copied[member.Position()]; !isCopied {
-			return false
-		}
-		positions = append(positions, member.Position())
+	if slices.ContainsFunc(present, func(member *identity.Member) bool { return !copied.Recent[member.Position()] }) {
+		return false
 	}
 	var unavailable MissedActivations
-	for _, position := range positions {
-		if !copied[position] {
+	for _, position := range m {
+		if !slices.Contains(copied.Intact, position) {
 			unavailable = unavailable.Add(position)
 		}
 	}

@@ -113,6 +113,8 @@ type State struct {
 	MissedActivations []placement.Position `cbor:"57,keyasint,omitempty"`
 	// HasLostTable is that of membership.LocalState, and optional in the same way.
 	HasLostTable bool `cbor:"58,keyasint,omitempty"`
+	// CopiedActivations is that of membership.LocalState, and optional in the same way.
+	CopiedActivations []placement.Position `cbor:"59,keyasint,omitempty"`
 }
 
 type version2Grantee struct {
