@@ -7,4 +7,5 @@
 - **Cost.** A node that deliberately advertises only IPv6 is critical while any member has a public IPv4 address.
 - **Limit.** Such a node still joins.
 - **Regression.** The alarm took a `/dns/` name for IPv4. A tester stopped such a member in a network without IPv4, and all others became critical (2 of 2 runs). For a public node only `/ip4/` and `/dns4/` count now, which a case of the test checks. The first version of that fix also silenced the older alarm of private nodes, as a reviewer found.
-- **Open.** A public node raises no alarm if the network's only IPv4 addresses are behind `/dns/` names: `TestKnownBugIPv4BehindANameRaisesNoIPv6Alarm`.
+- **Names.** A public node then raised no alarm if the network's only IPv4 addresses were behind `/dns/` names. After each round of dial-backs, such a node now looks up at most 16 of those, within 5 s, beginning with the last that had a public IPv4 address.
+  `TestIPv4BehindANameRaisesTheIPv6Alarm` replaces the expected-to-fail test, whose name was `localhost` and so had no public address.

@@ -2,14 +2,15 @@ package p2p
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
+	madns "github.com/multiformats/go-multiaddr-dns"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // The test dials nothing.
@@ -149,32 +150,47 @@ func TestNodeThatIsPublicOnlyByIPv6RaisesAnAlarm(t *testing.T) {
 	}
 }
 
-// getAlarmBesideName returns the alarm of a node whose only peer advertises a /dns/ name with an IPv4 address. It dials nothing.
-func getAlarmBesideName(confirmed, circuits []multiaddr.Multiaddr) error {
+// getAlarmBesideName returns the alarm of a node whose only peer advertises a /dns/ name that resolves to hosts. It dials nothing.
+func getAlarmBesideName(t *testing.T, confirmed, circuits []multiaddr.Multiaddr, hosts []string) error {
+	names := &madns.MockResolver{IP: map[string][]net.IPAddr{}}
+	for _, host := range hosts {
+		names.IP["example.org"] = append(names.IP["example.org"], net.IPAddr{IP: net.ParseIP(host)})
+	}
+	resolver, err := madns.NewResolver(madns.WithDefaultResolver(names))
+	if err != nil {
+		t.Fatal(err)
+	}
 	member := identity.PublicKey{1}
-	members := newFixedMemberCache(map[identity.PublicKey][]multiaddr.Multiaddr{member: {multiaddr.StringCast("/dns/localhost/tcp/7420")}})
-	n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}}
+	members := newFixedMemberCache(map[identity.PublicKey][]multiaddr.Multiaddr{member: {multiaddr.StringCast("/dns/example.org/tcp/7420")}})
+	n := &natTraversal{transport: &Transport{}, members: members, stopRelays: func() {}, ctx: t.Context()}
 	n.transport.nat = n
 	n.changeState(func(state *reachability) {
 		state.addRound(confirmed)
 		state.addRound(confirmed)
 		state.reservations = map[identity.PublicKey][]multiaddr.Multiaddr{member: circuits}
 	})
-	if n.ipv6OnlySince != 0 {
+	if n.updateIPv4Member(resolver); n.ipv6OnlySince != 0 {
 		n.ipv6OnlySince -= alarmGracePeriod
 	}
 	return n.transport.GetReachabilityAlarm()
 }
 
-// See journal/bugs/public-only-by-ipv6-raised-no-alarm.md.
-func TestKnownBugIPv4BehindANameRaisesNoIPv6Alarm(t *testing.T) {
+func TestIPv4BehindANameRaisesTheIPv6Alarm(t *testing.T) {
 	ipv6Only := []multiaddr.Multiaddr{multiaddr.StringCast("/ip6/2001:db8::1/tcp/7420")}
-	if err := getAlarmBesideName(nil, ipv6Only); !errors.Is(err, ErrNotReachable) {
-		t.Fatalf("the alarm of a private node with only an IPv6 relay is %v, expected %v", err, ErrNotReachable)
+	if err := getAlarmBesideName(t, nil, ipv6Only, nil); !errors.Is(err, ErrNotReachable) {
+		t.Errorf("the alarm of a private node with only an IPv6 relay is %v, expected %v", err, ErrNotReachable)
 	}
-	var symptom error
-	if getAlarmBesideName(ipv6Only, nil) == nil {
-		symptom = errors.New("a node that is public only by IPv6 has no alarm")
+	for name, test := range map[string]struct {
+		hosts         []string
+		expectedError error
+	}{
+		"both families":        {[]string{"2a00::1", "11.0.0.1"}, ErrNotReachable},
+		"only IPv6":            {[]string{"2a00::1"}, nil},
+		"private IPv4 address": {[]string{"2a00::1", "10.0.0.1"}, nil},
+		"no address":           {nil, nil},
+	} {
+		if err := getAlarmBesideName(t, ipv6Only, nil, test.hosts); !errors.Is(err, test.expectedError) {
+			t.Errorf("%s: the alarm of a node that is public only by IPv6 is %v, expected %v", name, err, test.expectedError)
+		}
 	}
-	knownbug.Expect(t, "public-only-by-ipv6-raised-no-alarm", symptom)
 }

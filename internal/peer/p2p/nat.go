@@ -17,6 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/relay"
 	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
 	"github.com/multiformats/go-multiaddr"
+	madns "github.com/multiformats/go-multiaddr-dns"
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -69,6 +70,8 @@ type natTraversal struct {
 	unreachableSince instant
 	// ipv6OnlySince is 0 unless the node is reachable only by IPv6, directly or through relays.
 	ipv6OnlySince instant
+	// ipv4Member, unless zero, advertises a /dns/ name that has a public IPv4 address.
+	ipv4Member identity.PublicKey
 }
 
 // addNATTraversal registers the protocols of NAT traversal. It precedes the listeners, so that the first peer finds them all.
@@ -214,6 +217,7 @@ func (n *natTraversal) runRounds() {
 			}
 			tested, lastRoundAt = local, readClock()
 			roundAt = lastRoundAt + delay
+			n.updateIPv4Member(madns.DefaultResolver)
 		}
 		select {
 		case <-n.newHostObserved:
@@ -304,12 +308,13 @@ func (t *Transport) GetReachabilityAlarm() error {
 		return nil
 	}
 	t.nat.mutex.Lock()
-	since, ipv6OnlySince, ipv4Kind := t.nat.unreachableSince, t.nat.ipv6OnlySince, mayHaveIPv4
+	since, ipv6OnlySince, ipv4Member, ipv4Kind := t.nat.unreachableSince, t.nat.ipv6OnlySince, t.nat.ipv4Member, mayHaveIPv4
 	if t.nat.state.isPublic() { // Every member of a network without IPv4 is public only by IPv6.
 		ipv4Kind = hasIPv4
 	}
 	t.nat.mutex.Unlock()
-	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod && t.nat.members.hasPublicAddress(ipv4Kind) {
+	if ipv6OnlySince != 0 && readClock()-ipv6OnlySince >= alarmGracePeriod &&
+		(t.nat.members.hasPublicAddress(ipv4Kind) || t.nat.members.getAddressKinds(ipv4Member)&mayHaveIPv4 != 0) {
 		if len(t.config.AdvertisedAddresses) == 0 {
 			return fmt.Errorf("%w without IPv6: no member with IPv4 acts as its relay; forward the TCP port of %v on the router, or enable UPnP on it",
 				ErrNotReachable, t.config.ListenAddresses)
