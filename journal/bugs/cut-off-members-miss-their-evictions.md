@@ -1,8 +1,37 @@
-# Cut-off members miss their evictions after a restore of the others (open)
+# Cut-off members miss their evictions after a restore of the others (a limit)
 
 - **Found by** a simulator script, in the search for [other uses of a lost eviction](restored-founders-hide-a-successor.md). c80ea2a7 has it too.
 - **Symptom.** 3 of a group are cut off and evicted, and their successors save a record. One holder stays stopped with its disk intact, and all other members are restored from before the evictions. The 3 reconnect, and members vote the record absent. The same happens with 4, 5 and 7.
 - **Cause, by reading.** The restored panels restart the leases of the 3, which never learn of their evictions, and so are not suspect. At most 4 of the group are faulty, and rule 2 holds without the stopped holder.
 - **On real processes** it is not shown. One run with paused members in place of a partition gave 503.
-- **No fix was tried.** A member whose lease has lapsed for a departure timeout could be suspect unless enough of its grantors have run since. That would raise alarms after a partition beside a power loss and a destroyed member.
-- **Test.** `TestKnownBugCutOffMembersMissTheirEvictions` is expected to fail.
+- **Test.** `TestKnownBugCutOffMembersMissTheirEvictions` is expected to fail. Its 3 members reach each other, as in the second run below.
+
+## The attempt
+
+Each heartbeat reply had the age of its sender's process. After a lapse of a departure timeout, a member needed grants from over 1/3 of its last panel whose processes were older than the lapse. Otherwise it assumed an eviction, and so was suspect.
+
+| Test | Without it | With it |
+| --- | --- | --- |
+| `TestKnownBugCutOffMembersMissTheirEvictions` | An absent vote | None |
+| `TestOutageBesideThreeRunningMembersNeedsNoRevocation` | 404 for an unwritten key | 503 after 30 minutes, with 0 of 5 absent votes |
+
+It was not adopted, because it breaks P2 and P3 in a run without any restore or partition.
+
+## No rule keeps the promises in both runs
+
+The group of a key is A to G, and H is the next member. Both runs are equal until time T, and use the same random draws after time U, a few departure timeouts later.
+
+| | First run | Second run |
+| --- | --- | --- |
+| At T | All members but A, B and C are backed up. A, B and C are cut off, and reach each other. | All members but A, B and C lose power. H is destroyed. |
+| Until U | The others evict A, B and C, and save the record on a group with H. | Nobody writes the record. |
+| At U | H stays stopped. The others reboot from the backups, and the partition ends. | The others but H boot. |
+| A read through A, 30 minutes later | P3 forbids 404: the disk of H has the record. | P2 requires 404: only D to G have had a fault. The exception of P3 needs 5 of the group. |
+
+- A, B and C have the same state at T, and until U get messages only from each other. A partition can drop or refuse connections as a host without power does.
+- Each of the others starts at U with its durable state of T. A backup of a running disk is what a power loss leaves, and the reboot empties `/dev/shm`. The wall clocks show the same gap.
+- H sends nothing after U, and nothing that it sent before is on a running member.
+
+So every running node has the same state at U and the same messages from then on, whatever the protocol is, and the read gets one answer. Whatever is written between T and U, about the record or the evictions, is on H or rolled back.
+
+With *k* members cut off, the second run has 7 - *k* faulty ones in the group. So the limit begins at 3. With 2 or fewer, 5 are suspect, and rule 3 waits for H if it is nearby.

@@ -30,3 +30,21 @@ Before, a new generation that lacked the old side's addresses never met it. `Tes
 - **Rejected, by reading.** Making the first lease wait for the dials. A dial that fails proves nothing, so the wait must end at a timeout, and the 404 then follows as in the expected-to-fail test, which drops every packet of the new side.
   It would only cover dials that take longer than a start, and each start of a whole network with one unreachable leaver would take that timeout.
 - **What remains.** The partition of the table above, which includes founders whose addresses the old tables lack, and that race. Each needs a false `--assume-stopped`.
+
+## A prototype of the wait
+
+At a start of the whole network, a member with any tombstone took no lease for a lease duration, which is 5 s in the test. The new side's packets were dropped for the first part of the old side's start, and a client read every 100 ms.
+
+| Dropped for | Reads with 404 today | With the wait |
+| --- | --- | --- |
+| 0 | 0 | 0 |
+| 0.3 s | 4 | 0 |
+| 1 s | 17 | 0 |
+| 3 s | 29 | 0 |
+| 10 s | 97 | 34 |
+
+It was not adopted. Every start of a whole network that has ever lost a member would refuse writes for that time, and the wait only moves the bound.
+
+**No wait removes the case.** Let a rule give 404 for an unwritten key at time W after a start of the whole network, with the departed members gone for good. P2 requires a finite W.
+Delay every packet between the two sides until after W, which the fault model allows. The old side then has the same disks and messages, and gives 404 for a record of the new side. So the race is the partition, only shorter.
+The new side cannot avoid it either: without `--assume-stopped` it already waits, and with it the authority has stated that those members never run. The fault model assumes that such a statement is true.

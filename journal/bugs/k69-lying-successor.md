@@ -54,3 +54,23 @@ With 4 destroyed members, P2 requires 404 in the first history, P3 forbids it in
 | A sixth member outside the group saves the key first | Each upload waits for its sixth reply, and those 4.4% for a timeout, a round trip and an fsync more. Keys without bytes need storage, hand-over and expiry, and each miss must ask for them. | The same. Also a lying entry node, which acknowledges without that member. |
 
 None removes the case, because the client trusts one entry node, which can be the liar. No prototype was built this time. The row stays open.
+
+### A prototype of the sixth copy
+
+After 5 receipts the entry node waited 50 ms for a sixth. Without one, it stored the whole record on the nearest member outside the group, and only then acknowledged. That needs no keys without bytes: the copy is surplus. In the simulator, with links of 1 ms and an honest entry node:
+
+| | Today | Prototype |
+| --- | --- | --- |
+| A write to a healthy group | 5 ms | 5 ms |
+| A write with 2 members down | 5 ms | 61 ms |
+| The read after 1 liar and 4 losses | 404 | The record |
+| The same, if the member with the sixth copy is lost too | 404 | 404 |
+
+It covered only single writes of whole records, and members accepted copies outside their ranges. It was not adopted: it moves the case by one loss, and changes every path of an upload.
+
+**No change of the write removes the case.** Take any protocol that acknowledges while F and G are unreachable, as "2 of a group cannot stop writes" requires. Let W be the members outside the group that have learned of the write by then.
+Directly after the acknowledgement, A to D and W stop for good, and E lies by behaving as if it had heard nothing. No honest running node can tell that from a run without the write, in which A to D and W are destroyed.
+There only 4 of the group are destroyed, so the exception of P3 does not apply, and the key must get 404. Only a W so large that its loss stops the network avoids that, and then every upload waits for a third of all members.
+If the entry node is the liar, as in the expected-to-fail test, it leaves W empty whatever the protocol says.
+
+The run is also outside the [fault model](../../docs/protocol.md#fault-model): E, F and G are 3 members that lack a saved record while they claim to be complete.

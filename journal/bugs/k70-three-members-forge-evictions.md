@@ -48,3 +48,27 @@ A third model read the rule. It required 2/3 of the silent members, but the pane
 - **Cost.** One optional field, which aa26e3ce does not send, so its members have no veto. An eviction whose signers were forgotten under 42cce5c needs 2/3 of the members asked. 3 liars on a node's panel can delay its adoption of an unverifiable eviction until 2/3 have it.
 - **Open.** `TestKnownBugDepartedKeysDeceiveACutOffMember`: the victim reaches under 3 honest members. Let the 11 signers really have joined during its absence, evicted its silent panel, and left.
   A returner then gets the same certificates, votes and replies, and must adopt the eviction, or it never gets a lease. A time in each vote would be the colluders' own word. Only a countersignature of the authority, which may be offline, separates the two.
+
+## A prototype with a veto of one
+
+One supported objector, in place of 3, vetoed the eviction. With 11 departed keys:
+
+| Colluders | Honest members that the victim reaches | Today | Prototype |
+| --- | --- | --- | --- |
+| 3 | 2 | Deceived | Not deceived |
+| 3 | 1 | Not run | Not deceived |
+| 3, 4 or 6 | 0 | Not run | Deceived |
+
+No other test of the package `membership` failed. It was not adopted, by reading: support is the replier's own word, so one liar on a returner's old panel could keep it from ever adopting the real evictions of that panel, and so from a lease.
+The prototype's gain needs a partition that spares 1 or 2 honest members, and its cost only one dishonest member.
+
+**No rule protects a victim that reaches no honest member.** Each remainder has an honest twin with the same messages, in which a refusal leaves the node without a lease for good, against P7.
+
+| Remainder | Honest twin |
+| --- | --- |
+| 11 admitted keys | They joined during the victim's absence, signed the evictions of its silent panel, and left. |
+| 5 or 6 keys against a node that has had no lease | They were 2/3 of a small network, and the silent members of the node's table joined after that eviction. |
+| 2/3 of its panel | The subject has really stopped. |
+
+Colluders can withhold their grants and wait for any time, so neither the victim's lease nor the length of its absence separates the twins. Their keys sign whatever an honest member's would, so no further field does.
+With 1 or 2 honest objectors, the twin is a real eviction and as many liars, which the fault model tolerates.

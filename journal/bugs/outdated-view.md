@@ -49,3 +49,17 @@ Two [membership snapshots](../decisions/retirement.md) do the same while the net
 
 **Why no rule on the nodes fixes it.** Let member M have a record that only the table of node N has. In one history M departed, and every other node forgot that. In the other M joined beside N, gave receipts, and every other node that knew it has since been restored from before its join.
 Disks, clocks and messages are equal in both, because the earlier releases kept no trace of a dropped tombstone. Ignoring M in the second hides its records behind a 404, so M must count in the first. It is then evicted as any silent member is.
+
+### A prototype that ignores them
+
+A node with a lease and a current table dropped each pulled or relayed record of an active member that it had never heard of.
+
+| Test | Today | Prototype |
+| --- | --- | --- |
+| `TestKnownBugOldTableRevivesAForgottenMember` | Revived | Not revived |
+| `TestUnknownSilentMembersHideNoRecord`: 7 restored founders hear from one member of 7 stopped holders | 503 | 404 for the saved record |
+
+In both tests, members with leases and current tables get validly signed records of silent members that none of them knows, from one member that has just started. Both gaps can be 30 days long.
+
+That also rules out the weaker forms. With 1 or 2 revived members in a group, writes and reads go on, so no promise is at stake. With 3 or more, their places in the group are what keeps the other members from 5 absent votes in the second test.
+So any rule that frees those places sooner than an eviction does, such as a quarantine or a poll of the panel, gives that 404. The wait is the price of P3, and only the authority's signature can end it.

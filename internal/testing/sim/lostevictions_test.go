@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
@@ -140,7 +142,11 @@ func TestKnownBugCutOffMembersMissTheirEvictions(t *testing.T) {
 		nearest := f.listNearest(tracked.Key, f.members)
 		isolated := nearest[:3]
 		f.sleep(f.networkFile.DepartureTimeout())
-		f.restoreBesideStoppedHolder(tracked, nearest[groupSize], isolated, nearest[len(isolated):], func() { f.isolateMembers(isolated) })
+		f.restoreBesideStoppedHolder(tracked, nearest[groupSize], isolated, nearest[len(isolated):], func() {
+			f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+				return slices.Contains(isolated, sender) != slices.Contains(isolated, receiver)
+			})
+		})
 		f.removeFilters()
 		isReading = true
 		for range 6 {
@@ -155,6 +161,63 @@ func TestKnownBugCutOffMembersMissTheirEvictions(t *testing.T) {
 		symptom = violation
 	}
 	knownbug.Expect(t, "cut-off-members-miss-their-evictions", symptom)
+}
+
+// No running member can tell this from TestKnownBugCutOffMembersMissTheirEvictions, but only 4 of the group have had a fault.
+func TestOutageBesideThreeRunningMembersNeedsNoRevocation(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		unwritten, timeout := f.createRecordInGroup(), f.networkFile.DepartureTimeout()
+		nearest := f.listNearest(unwritten.Key, f.members)
+		running, destroyed := nearest[:3], nearest[groupSize]
+		f.sleep(timeout)
+		for _, m := range nearest[len(running):] {
+			f.stopNode(m, true)
+		}
+		f.destroyMember(destroyed)
+		f.sleep(3 * timeout)
+		for _, m := range nearest[len(running):] {
+			if m != destroyed {
+				f.startNode(m)
+			}
+		}
+		f.sleep(f.networkFile.Scale(30 * time.Minute))
+		f.requireRead("30 minutes after the outage", running[0], unwritten.Key, api.ErrNotFound)
+	})
+}
+
+// The restored founders cannot tell the reporter's table from an old one that names forgotten members. See journal/bugs/outdated-view.md.
+func TestUnknownSilentMembersHideNoRecord(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", groupSize, func(f *guardFixture) {
+		founders, snapshots := slices.Clone(f.members), []*memfs.FS{}
+		for _, m := range founders {
+			snapshots = append(snapshots, m.disk.fs.CloneDurable())
+		}
+		tracked := f.createRecord()
+		var holders []*member
+		for range groupSize {
+			holders = append(holders, f.impair(f.admitMember(placement.Position(tracked.Key)))...)
+		}
+		farthest := f.listNearest(tracked.Key, founders)[groupSize-1]
+		reporter := f.impair(f.admitMember(farthest.certificate.Position))[0]
+		f.restartAfter(0, append(holders, reporter)...)
+		f.checkConvergence()
+		f.callThrough(reporter, f.writeRecord, tracked)
+		f.require(tracked.savedAt != 0, "the newcomers have not saved the record")
+		delete(f.recordsByKey, tracked.Key) // Until the reporter starts, the founders vote in an outdated view.
+		for _, m := range f.members {
+			f.stopNode(m, false)
+		}
+		for index, m := range founders {
+			f.restoreSnapshot(m, snapshots[index])
+		}
+		f.restartAfter(0, founders...)
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.startNode(reporter)
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.requireReads(founders[0], tracked.Key, 3*f.networkFile.DepartureTimeout(), api.ErrUnavailable)
+	})
 }
 
 // See journal/bugs/loss-behind-a-crashed-group.md.
