@@ -9,7 +9,7 @@ func init() {
 		}},
 		{"a header may have any number of fields", detectInGateway("TestHeaderLinesAreBounded"), []edit{{connections, "fieldCount > maxHeaderFieldCount", "false"}}},
 		{"an overdue upload stays charged", detectInGateway("TestHungAccessLogRefusesUploadsAndChargesNothing"), []edit{
-			{"server/gateway/diskcalls.go", "err == nil && undo != nil", "false"},
+			{"platform/sched/calllimiter.go", "err == nil && undo != nil", "false"},
 		}},
 		{"unread responses keep the limit of requests", detectInGateway("TestUnreadResponsesDoNotKeepTheLimitOfRequests"), []edit{
 			{connections, "l.closeStalledConnections(time.Now())", ""},

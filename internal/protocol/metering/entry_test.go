@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/rules/allowance"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 var largestData = make([]byte, record.MaxSize)
@@ -99,6 +100,33 @@ func FuzzDecodeSlots(f *testing.F) {
 			if again, err := decodeSlots(encodeSlots(slots)); err != nil || !slices.Equal(again, slots) {
 				t.Errorf("slots %v changed to %v with error %v", slots, again, err)
 			}
+		}
+	})
+}
+
+func TestHungDiskRefusesUploadsAndChargesNothing(t *testing.T) {
+	t.Parallel()
+	runFleet(t, 10, func(f *fleet, runtime sched.Runtime) {
+		n, recoversAt := f.nodes[0], runtime.Now().Add(time.Hour)
+		n.fs.SetInterceptor(func(memfs.Operation, string) error {
+			sched.Sleep(n.process, recoversAt.Sub(runtime.Now()))
+			return nil
+		})
+		for _, maxDuration := range []time.Duration{saveTimeout + time.Second, time.Second} {
+			startedAt := runtime.Now()
+			err := f.uploadRecord(runtime, n, f.drawKey(), nil)
+			if duration := runtime.Now().Sub(startedAt); !errors.Is(err, api.ErrUnavailable) || duration > maxDuration {
+				t.Errorf("upload returned %v after %v, expected ErrUnavailable within %v", err, duration, maxDuration)
+			}
+		}
+		sched.Sleep(runtime, time.Hour)
+		if err := f.uploadRecord(runtime, n, f.drawKey(), nil); err != nil {
+			t.Errorf("upload after the recovery returned %v", err)
+		}
+		n.fs.Kill()
+		f.startNode(n)
+		if uploadedBytes := n.Entry.GetUploadedBytes(); uploadedBytes != allowance.ComputeCharge(record.MaxSize) {
+			t.Errorf("the count is %d bytes, expected the charge of one record", uploadedBytes)
 		}
 	})
 }

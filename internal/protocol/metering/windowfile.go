@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -21,14 +22,19 @@ const (
 	slotsOffset    = crc32.Size + 2
 	// unsyncedDivisor gives the part of the allowance that a power loss can take from the count.
 	unsyncedDivisor = 16
+	// saveTimeout leaves an upload the time for its write.
+	saveTimeout = 5 * time.Second
 )
+
+var errSaveOverdue = errors.New("the disk does not respond")
 
 // windowFile is the saved copy of an allowance.Window.
 type windowFile struct {
 	config *Config
 
-	mutex                         sched.Mutex // protects the file and the fields below
-	file                          vfs.File    // nil until the first save, and after a failed one
+	// calls runs one write at a time, which protects the file and the fields below.
+	calls                         *sched.CallLimiter
+	file                          vfs.File // nil until the first save, and after a failed one
 	accountedBytes, unsyncedBytes int64
 }
 
@@ -42,7 +48,8 @@ func openWindowFile(config *Config) (*windowFile, []allowance.Slot) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("skipped a damaged file", "file", windowFileName, "error", err)
 	}
-	return &windowFile{config: config, mutex: sched.NewMutex(config.Runtime), accountedBytes: int64(len(content))}, slots
+	calls := sched.NewCallLimiter(config.Runtime, 1, saveTimeout, errSaveOverdue)
+	return &windowFile{config: config, calls: calls, accountedBytes: int64(len(content))}, slots
 }
 
 func encodeSlots(slots []allowance.Slot) []byte {
@@ -63,12 +70,14 @@ func decodeSlots(content []byte) (slots []allowance.Slot, _ error) {
 	return slots, nil
 }
 
-// save writes the result of getSlots, which has changed by changedBytes. It calls that under its mutex, so older slots
-// never replace newer ones.
+// save writes the result of getSlots, which has changed by changedBytes. It calls that within its write, so older slots
+// never replace newer ones. It returns errSaveOverdue while the disk hangs.
 func (f *windowFile) save(changedBytes int64, getSlots func() []allowance.Slot) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	content := encodeSlots(getSlots())
+	return f.calls.RunCall(func() error { return f.writeSlots(changedBytes, getSlots()) }, nil)
+}
+
+func (f *windowFile) writeSlots(changedBytes int64, slots []allowance.Slot) error {
+	content := encodeSlots(slots)
 	if f.file == nil {
 		if err := f.config.Account.ReplaceFile(f.config.FS, windowFileName, content, &f.accountedBytes); err != nil {
 			return err

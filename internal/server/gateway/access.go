@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 )
 
@@ -37,7 +38,7 @@ func getCaller(r *http.Request) caller {
 type accessPolicy struct {
 	token, adminToken string
 	tokens            *tokens.Registry
-	tokenCalls        *diskCalls
+	tokenCalls        *sched.CallLimiter
 	tokenList         *fileHealth
 	// isExposed is true if the configuration exposes the gateway: by its listen address, or by a token for use behind a proxy.
 	isExposed   bool
@@ -138,7 +139,7 @@ func (p *accessPolicy) findToken(secret string) (token *tokens.Token, hasNamedTo
 	}
 	var found *tokens.Token // The call can outlive this function.
 	var isRequired bool
-	err = p.tokenCalls.runCall(func() (err error) {
+	err = p.tokenCalls.RunCall(func() (err error) {
 		found, isRequired, err = p.tokens.FindToken(secret)
 		return err
 	}, nil)

@@ -22,11 +22,11 @@ func expectHealth(t *testing.T, g *Gateway, expected api.Health) {
 func TestHungAccessLogRefusesUploadsAndChargesNothing(t *testing.T) {
 	f := newPublicFixture(t, fakenode.New(), "")
 	f.accessLog.mutex.Lock() // The next write hangs.
-	f.uploadCalls.timeout = time.Millisecond
+	f.uploadCalls.Timeout = time.Millisecond
 	f.expectPost(t, "/v1/records", generateBytes(1000), 503)
-	f.uploadCalls.timeout = 20 * time.Second
+	f.uploadCalls.Timeout = 20 * time.Second
 	f.expectPost(t, "/v1/records", nil, 503)
-	if overdueCount := f.uploadCalls.overdueCount.Load(); overdueCount != 1 || !f.uploadBudget.TryAcquire(budgetBytes) {
+	if overdueCount := f.uploadCalls.CountOverdueCalls(); overdueCount != 1 || !f.uploadBudget.TryAcquire(budgetBytes) {
 		t.Fatalf("%d calls are overdue, expected 1 and a free budget", overdueCount)
 	}
 	f.uploadBudget.Release(budgetBytes)
@@ -34,7 +34,7 @@ func TestHungAccessLogRefusesUploadsAndChargesNothing(t *testing.T) {
 	expectHealth(t, f.Gateway, api.HealthCritical)
 
 	f.accessLog.mutex.Unlock()
-	waitUntil(t, "the overdue call has ended", func() bool { return f.uploadCalls.overdueCount.Load() == 0 })
+	waitUntil(t, "the overdue call has ended", func() bool { return f.uploadCalls.CountOverdueCalls() == 0 })
 	if log := string(must(os.ReadFile(f.logPath))); strings.Count(log, `"upload"`) != 1 || strings.Count(log, `"failed"`) != 1 {
 		t.Errorf("the access log is %q, expected one upload and its failure", log)
 	}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/server/denylist"
 	"github.com/fenwick-commons/fenwick/internal/server/tokens"
 )
@@ -84,8 +85,8 @@ type Gateway struct {
 	limiters             rateLimiters
 	receiptBudget        *semaphore.Weighted
 	accessLog            accessLog
-	uploadCalls          *diskCalls
-	invitationCalls      *diskCalls
+	uploadCalls          *sched.CallLimiter
+	invitationCalls      *sched.CallLimiter
 	uploadFiles          *fileHealth
 	connections          *connectionLimiter
 	work                 *workLimiter

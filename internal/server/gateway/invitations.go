@@ -28,7 +28,7 @@ func (g *Gateway) createInvitation(w http.ResponseWriter, r *http.Request) error
 	}
 	// An invitation that is created after the timeout needs no undo, because nobody learns its secret.
 	var invitation api.Invitation
-	if err := g.invitationCalls.runCall(func() (err error) {
+	if err := g.invitationCalls.RunCall(func() (err error) {
 		invitation, err = g.network.CreateInvitation(lifetime, grant)
 		return err
 	}, nil); err != nil {

@@ -16,7 +16,7 @@ func (g *Gateway) serveQuota(w http.ResponseWriter, r *http.Request) error {
 	var response schema.QuotaResponse
 	if sender.token != nil && sender.token.QuotaBytes > 0 {
 		var remainingBytes int64 // The call can outlive this function.
-		err := g.uploadCalls.runCall(func() (err error) {
+		err := g.uploadCalls.RunCall(func() (err error) {
 			remainingBytes, err = g.access.tokens.ReadRemainingBytes(*sender.token, time.Now())
 			return err
 		}, nil)

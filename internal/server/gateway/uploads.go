@@ -45,7 +45,7 @@ func (g *Gateway) admitUpload(r *http.Request, key record.Key, size int) (report
 	}
 	entry := accessEntry{Event: eventUpload, Address: getClientAddress(r).String(), Key: key, Size: size}
 	if denyErr != nil {
-		_ = g.uploadCalls.runCall(func() error { return g.logUploadFailure(token, entry, eventRefused, denyErr) }, nil) // It is refused anyway.
+		_ = g.uploadCalls.RunCall(func() error { return g.logUploadFailure(token, entry, eventRefused, denyErr) }, nil) // It is refused anyway.
 		return nil, denyErr
 	}
 	refund := func() {}
@@ -53,7 +53,7 @@ func (g *Gateway) admitUpload(r *http.Request, key record.Key, size int) (report
 		refund()
 		return g.logUploadFailure(token, entry, eventFailed, cause)
 	}
-	err = g.uploadCalls.runCall(func() (err error) {
+	err = g.uploadCalls.RunCall(func() (err error) {
 		if token != nil {
 			if refund, err = g.access.tokens.ChargeUpload(*token, size, time.Now()); err != nil {
 				return classifyChargeError(err)
@@ -73,7 +73,7 @@ func (g *Gateway) admitUpload(r *http.Request, key record.Key, size int) (report
 	}
 	return func(writeErr error) {
 		if writeErr != nil {
-			_ = g.uploadCalls.runRequiredCall(func() error { return cancelUpload(writeErr) }, nil) // The client gets writeErr.
+			_ = g.uploadCalls.RunRequiredCall(func() error { return cancelUpload(writeErr) }, nil) // The client gets writeErr.
 		}
 	}, nil
 }

@@ -23,11 +23,12 @@ type Registry struct {
 	listPath  string
 	statFile  func(path string) (fs.FileInfo, error)
 
-	listMutex sync.Mutex // protects the fields up to activeTokens
+	listMutex sync.Mutex // protects the fields up to activeTokens, and is never held during I/O
 	// absentUntil is when the next request looks for a list that has never existed. lookup is not nil while one does.
-	absentUntil time.Time
-	lookup      *listLookup
-	// loadedFile is nil until the list has existed.
+	absentUntil    time.Time
+	lookup         *listLookup
+	hasListExisted bool
+	// loadedFile is the version of the list from which activeTokens is, or nil. activeTokens is replaced, never modified.
 	loadedFile   fs.FileInfo
 	activeTokens map[record.Key]Token
 
@@ -52,7 +53,7 @@ func (r *Registry) checkRequirement() (isRequired bool, lookup *listLookup) {
 	requestedAt := time.Now()
 	r.listMutex.Lock()
 	defer r.listMutex.Unlock()
-	for r.loadedFile == nil && !requestedAt.Before(r.absentUntil) {
+	for !r.hasListExisted && !requestedAt.Before(r.absentUntil) {
 		current := r.lookup
 		if current == nil {
 			r.lookup = &listLookup{make(chan struct{}), time.Now().Add(lookupTimeout)}
@@ -67,7 +68,7 @@ func (r *Registry) checkRequirement() (isRequired bool, lookup *listLookup) {
 		}
 		r.listMutex.Lock()
 	}
-	return r.loadedFile != nil, nil
+	return r.hasListExisted, nil
 }
 
 // FindToken returns the active token with secret, or nil. isRequired reports that a token has ever been created.
@@ -84,36 +85,56 @@ func (r *Registry) FindToken(secret string) (token *Token, isRequired bool, err 
 	}
 	startedAt := time.Now()
 	info, err := r.statFile(r.listPath)
+	hasListExisted := r.recordLookup(lookup, startedAt, err)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, hasListExisted, nil // A list that disappears must not open the gateway.
+	} else if err != nil || secret == "" {
+		return nil, true, err
+	}
+	activeTokens, err := r.loadActiveTokens(info)
+	if found, isFound := activeTokens[record.ComputeKey([]byte(secret))]; isFound {
+		return &found, true, nil
+	}
+	return nil, true, err
+}
+
+// recordLookup takes the result of a stat of the list that began at startedAt, and ends lookup unless that is nil.
+func (r *Registry) recordLookup(lookup *listLookup, startedAt time.Time, statErr error) (hasListExisted bool) {
 	r.listMutex.Lock()
 	defer r.listMutex.Unlock()
 	if r.absentUntil = (time.Time{}); lookup != nil {
 		close(lookup.isDone)
 		r.lookup = nil
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		if r.loadedFile == nil {
-			r.absentUntil = startedAt.Add(absenceLifetime)
-		}
-		return nil, r.loadedFile != nil, nil // A list that disappears must not open the gateway.
-	} else if err != nil {
-		return nil, true, err
+	r.hasListExisted = r.hasListExisted || statErr == nil
+	if !r.hasListExisted && errors.Is(statErr, fs.ErrNotExist) {
+		r.absentUntil = startedAt.Add(absenceLifetime)
 	}
-	if !textfile.IsSameVersion(r.loadedFile, info) {
-		list, err := r.directory.ListTokens()
-		if err != nil {
-			return nil, true, err
-		}
-		r.loadedFile, r.activeTokens = info, map[record.Key]Token{}
-		for _, listed := range list {
-			if !listed.IsRevoked() {
-				r.activeTokens[listed.SecretHash] = listed
-			}
+	return r.hasListExisted
+}
+
+// loadActiveTokens returns the tokens of the list with the version info, or of a later one.
+func (r *Registry) loadActiveTokens(info fs.FileInfo) (map[record.Key]Token, error) {
+	r.listMutex.Lock()
+	loadedFile, activeTokens := r.loadedFile, r.activeTokens
+	r.listMutex.Unlock()
+	if textfile.IsSameVersion(loadedFile, info) {
+		return activeTokens, nil
+	}
+	list, err := r.directory.ListTokens()
+	if err != nil {
+		return nil, err
+	}
+	activeTokens = map[record.Key]Token{}
+	for _, listed := range list {
+		if !listed.IsRevoked() {
+			activeTokens[listed.SecretHash] = listed
 		}
 	}
-	if found, isFound := r.activeTokens[record.ComputeKey([]byte(secret))]; isFound {
-		return &found, true, nil
-	}
-	return nil, true, nil
+	r.listMutex.Lock()
+	defer r.listMutex.Unlock()
+	r.loadedFile, r.activeTokens = info, activeTokens // If this replaces a later version, the next call loads that again.
+	return activeTokens, nil
 }
 
 // ChargeUpload adds a record of size bytes to the usage of token, or returns a *QuotaError.

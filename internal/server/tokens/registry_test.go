@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,4 +51,37 @@ func TestQuotaResetsAfterAClockThatWasAhead(t *testing.T) {
 			t.Errorf("ChargeUpload() = %v for %+v", err, step)
 		}
 	}
+}
+
+func TestHungReadOfTheListBlocksNoRequestWithoutAToken(t *testing.T) {
+	registry := NewRegistry(GetDirectory(t.TempDir()))
+	secret := must(registry.directory.CreateToken("a", 0, 0, startTime))
+	content := must(os.ReadFile(registry.listPath))
+	must(0, os.Remove(registry.listPath))
+	must(0, syscall.Mkfifo(registry.listPath, 0o600))
+	found, isRequired := make(chan *Token, 1), make(chan bool, 1)
+	go func() { found <- findTokenOrNil(registry, secret) }()
+	writer := must(os.OpenFile(registry.listPath, os.O_WRONLY, 0)) // It returns once the read has begun, which lasts until Close.
+	go func() {
+		_, result, _ := registry.FindToken("")
+		isRequired <- result
+	}()
+	select {
+	case result := <-isRequired:
+		if !result {
+			t.Error("FindToken() has isRequired = false beside a list")
+		}
+	case <-time.After(time.Minute):
+		t.Error("a request without a token waits for the read of the list")
+	}
+	must(writer.Write(content))
+	must(0, writer.Close())
+	if <-found == nil {
+		t.Error("the token was not found after the read had ended")
+	}
+}
+
+func findTokenOrNil(registry *Registry, secret string) *Token {
+	token, _, _ := registry.FindToken(secret)
+	return token
 }
