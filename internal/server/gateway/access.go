@@ -52,7 +52,7 @@ func newAccessPolicy(config Config, tokenList *fileHealth) accessPolicy {
 		token:       config.Token,
 		adminToken:  config.AdminToken,
 		tokens:      config.Tokens,
-		tokenCalls:  newDiskCalls(),
+		tokenCalls:  newDiskCalls(defaultDiskCallTimeout),
 		tokenList:   tokenList,
 		isExposed:   config.Token != "" || config.ListenAddress != "" && !isLoopback(config.ListenAddress),
 		crossOrigin: http.NewCrossOriginProtection(),

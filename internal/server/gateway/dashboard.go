@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
@@ -70,6 +71,7 @@ type dashboard struct {
 	node              api.Node
 	budget            *readBudget
 	pruneLogDirectory string
+	pruneLogCalls     *sched.CallLimiter
 	// tableMutex lets one request at a time hold a copy of the member table.
 	tableMutex sync.Mutex
 
@@ -109,7 +111,9 @@ func (d *dashboard) listRecentBatches(prunedCount int64) (_ []prunelog.BatchSumm
 	d.recentMutex.Lock()
 	defer d.recentMutex.Unlock()
 	if d.recentBatches == nil || d.recentPrunedCount != prunedCount {
-		d.recentBatches, err = prunelog.ListRecent(d.pruneLogDirectory, recentBatchCount)
+		d.recentBatches, err = readFromDisk(d.pruneLogCalls, func() ([]prunelog.BatchSummary, error) {
+			return prunelog.ListRecent(d.pruneLogDirectory, recentBatchCount)
+		})
 		d.recentPrunedCount = prunedCount
 	}
 	return replaceNil(d.recentBatches), err

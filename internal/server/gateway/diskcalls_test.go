@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
 )
 
@@ -71,5 +73,25 @@ func TestForwardedAddressMayHaveAPort(t *testing.T) {
 		if actual := getClientAddress(newRequest("GET", "/", nil, "X-Forwarded-For", header)); actual != netip.MustParseAddr(expected) {
 			t.Errorf("the address for %q is %s, expected %s", header, actual, expected)
 		}
+	}
+}
+
+func TestDashboardAndPruneLogAnswerWhileTheDiskHangs(t *testing.T) {
+	g, release := New(Config{Node: fakenode.New(), PruneLogDirectory: t.TempDir()}), make(chan struct{})
+	defer close(release)
+	for _, calls := range []*sched.CallLimiter{g.pruneLogCalls, g.dashboard.pruneLogCalls} {
+		calls.Timeout = 0
+		if err := calls.RunCall(func() error { <-release; return nil }, nil); !errors.Is(err, errDiskOverdue) {
+			t.Fatalf("a hung call returned %v", err)
+		}
+	}
+	for _, path := range []string{"/v1/prune-log", "/v1/prune-log/a.log"} {
+		expectStatus(t, g, newRequest("GET", path, nil), 503)
+	}
+	if body := expectStatus(t, g, newRequest("GET", "/v1/dashboard", nil), 200).Body.String(); !strings.Contains(body, "does not respond") {
+		t.Errorf("the dashboard is %s, expected a prune_log_error", body)
+	}
+	if _, err := (limitedFile{strings.NewReader("a"), g.pruneLogCalls}).Read(make([]byte, 1)); !errors.Is(err, errDiskOverdue) {
+		t.Errorf("Read() returned %v, expected errDiskOverdue", err)
 	}
 }

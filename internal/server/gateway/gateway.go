@@ -87,6 +87,7 @@ type Gateway struct {
 	accessLog            accessLog
 	uploadCalls          *sched.CallLimiter
 	invitationCalls      *sched.CallLimiter
+	pruneLogCalls        *sched.CallLimiter
 	uploadFiles          *fileHealth
 	connections          *connectionLimiter
 	work                 *workLimiter
@@ -118,8 +119,9 @@ func New(config Config) *Gateway {
 		pruneLogDirectory:    config.PruneLogDirectory,
 		logger:               config.Logger,
 		access:               newAccessPolicy(config, &healthNode.tokenList),
-		uploadCalls:          newDiskCalls(),
-		invitationCalls:      newDiskCalls(),
+		uploadCalls:          newDiskCalls(defaultDiskCallTimeout),
+		invitationCalls:      newDiskCalls(defaultDiskCallTimeout),
+		pruneLogCalls:        newDiskCalls(pruneLogCallTimeout),
 		uploadFiles:          &healthNode.uploadFiles,
 		connections:          newConnectionLimiter(),
 		work:                 newWorkLimiter(),
@@ -134,7 +136,7 @@ func New(config Config) *Gateway {
 		stallTimeout:         defaultStallTimeout,
 		headRetryTimeout:     defaultHeadRetryTimeout,
 		metrics:              newMetrics(config.Node),
-		dashboard:            &dashboard{node: config.Node, budget: documentBudget, pruneLogDirectory: config.PruneLogDirectory},
+		dashboard:            &dashboard{pruneLogCalls: newDiskCalls(defaultDiskCallTimeout), node: config.Node, budget: documentBudget, pruneLogDirectory: config.PruneLogDirectory},
 		routes:               http.NewServeMux(),
 	}
 	for pattern, serve := range g.listRoutes() {

@@ -38,17 +38,22 @@ func (g *Gateway) listPruneLogFiles() ([]api.PruneLogFile, error) {
 }
 
 func (g *Gateway) listPruneLog(w http.ResponseWriter, _ *http.Request) error {
-	files, err := g.listPruneLogFiles()
+	files, err := readFromDisk(g.pruneLogCalls, g.listPruneLogFilesWithDigest)
 	if err != nil {
 		return err
 	}
+	return g.documentBudget.writeDocument(w, api.PruneLogListing{Files: files})
+}
+
+func (g *Gateway) listPruneLogFilesWithDigest() ([]api.PruneLogFile, error) {
+	files, err := g.listPruneLogFiles()
 	for index, file := range slices.Backward(files) {
 		if filepath.Ext(file.Name) == ".log" {
 			files[index].Digest = g.computePruneLogDigest(file)
 			break
 		}
 	}
-	return g.documentBudget.writeDocument(w, api.PruneLogListing{Files: files})
+	return files, err
 }
 
 // computePruneLogDigest returns the SHA-256 of the first listed.Size bytes of a file, or zero if they are unreadable.
@@ -67,19 +72,22 @@ func (g *Gateway) computePruneLogDigest(listed api.PruneLogFile) record.Key {
 
 func (g *Gateway) servePruneLogFile(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("name")
-	files, err := g.listPruneLogFiles()
+	files, err := readFromDisk(g.pruneLogCalls, g.listPruneLogFiles)
 	if err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(files, func(file api.PruneLogFile) bool { return file.Name == name }) {
 		return newError(schema.CodeNotFound, "prune log has no file %q", name)
 	}
-	file, err := os.OpenInRoot(g.pruneLogDirectory, name)
-	if err != nil {
+	var file *os.File
+	if err := g.pruneLogCalls.RunCall(func() (err error) {
+		file, err = os.OpenInRoot(g.pruneLogDirectory, name)
+		return err
+	}, func() { _ = file.Close() }); err != nil {
 		return fmt.Errorf("open prune log file: %w", err)
 	}
 	defer file.Close()
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = binaryType, noStore
-	return serveContent(w, r, file)
+	return serveContent(w, r, limitedFile{file, g.pruneLogCalls})
 }
