@@ -53,6 +53,16 @@
 - **Fix.** A notary starts a log only once it has its panel's tables, or has held its lease for *T*/4, because one panel member can withhold its table.
 - **Rejected.** To record tombstones between checkpoints leaves the stale entry, which is still the last if the notary stops, or gets the snapshot first.
 - **Cost.** The first log of a lease starts later by one exchange of tables, and by at most *T*/2.
-- **Limit.** A notary that gets no table for *T*/4 still signs its old one: `TestKnownBugNotaryWithoutTablesLogsAnEvictedMemberAsActive`. Without the timeout, one member could silence a notary.
+- **Limit.** A notary that got no table for *T*/4 still signed its old one. See the next section.
 - **Test.** `TestReturningNotaryLogsNoEvictedMemberAsActive`.
 - **A changed test.** The later first log made seed 1 of `TestHalfOfANetworkKeepsVoting` draw another half, in which 39 of 50 members vote, with and without the fix. The default run now names the half that it drew before, with the same limit. Of seeds 2 to 12 of the partition, none fails with the fix. The failing half is [an open bug](half-has-too-few-voters.md).
+
+## The timeout still let a notary sign an old table
+
+- **Found by** the author of that fix, in the simulator. A second path was found by reading, and shown there too.
+- **Causes.** The timeout did not ask whether any table had arrived. And a table that is current can still have a retired member as active, until a poll confirms its removal.
+- **Fix.** After *T*/4 a notary needs the tables of over half of the panel members that answered its first heartbeats, so one member still cannot silence it. Until then it starts no log, and from *T*/2 on it warns with `notary_stopped`. It also logs no present record that its snapshot retires.
+- **Rejected.** To mark such a log, or to ignore first entries in the fetch, leaves the old table to the verifiers, which take the present members and the groups from it.
+- **Cost.** A notary without those tables attests nothing. If only 1 or 2 panel members answered, it needs all of theirs, or their eviction.
+- **Limit.** An eviction that none of those members has yet received still precedes the notary's active entry. The notary then records it like any later one, unless it stops first.
+- **Tests.** The cases "no tables" and "retirement during the outage" of `TestReturningNotaryLogsNoEvictedMemberAsActive`, which both failed before, and `TestOneMemberCannotSilenceANotary`.

@@ -70,6 +70,15 @@ func init() {
 		{"notary logs a stale table", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
 			{"server/notary/recorder.go", "return localState.IsTableCurrent ||", "return true ||"},
 		}},
+		{"timeout replaces every table", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
+			{"server/notary/recorder.go", "localState.HasMostTables() && ", ""},
+		}},
+		{"one member silences a notary", detectByTest("testing/sim", "TestOneMemberCannotSilenceANotary"), []edit{
+			{"protocol/membership/tablesync.go", "if 2*len(pending) < sourceCount {", "if sourceCount < 0 {"},
+		}},
+		{"notary logs a retired member", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
+			{"server/notary/recorder.go", "return member.IsPresent() && snapshot", "return false && snapshot"},
+		}},
 		{"clean stop drops the held heads", detectByTest("testing/sim", "TestHeldHeadSurvivesACleanStopOrALeave/restart of notaries"), []edit{
 			{"server/node/stop.go", "n.notary.Collector.Close()", ""},
 		}},

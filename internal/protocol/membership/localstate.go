@@ -40,6 +40,8 @@ type LocalState struct {
 	IsAwaitingTombstones bool
 	// IsTableCurrent reports that the view has the members, tombstones and statements that the panel had at the start of the latest lease.
 	IsTableCurrent bool
+	// mostTablesLeasedAt is the LeasedAt of the last lease in which the node had copied over half of the tables that IsTableCurrent requires, but not all.
+	mostTablesLeasedAt sched.Instant
 	// MayLackTombstones is true from a start without an established table, except a founder's first, and while missedActivations.IsOutdated.
 	// It ends once the node has every tombstone of a member that hasEveryTombstone. A whole panel can have lost its tables, and then agree on an empty list.
 	MayLackTombstones bool
@@ -83,6 +85,11 @@ func (s *LocalState) MayGiveReceipt(now sched.Instant, keys record.Range) bool {
 // unless Revocations withholds that for the key.
 func (s *LocalState) MayVoteAbsent(now sched.Instant, keys record.Range) bool {
 	return s.HasSupport(now) && s.Ledger.GetState(keys) == voting.StateComplete
+}
+
+// HasMostTables is IsTableCurrent for over half of the panel members that have answered, so that no single one can withhold it.
+func (s *LocalState) HasMostTables() bool {
+	return s.IsTableCurrent || s.LeasedAt != 0 && s.mostTablesLeasedAt == s.LeasedAt
 }
 
 func (s *LocalState) hasEveryTombstone() bool { return s.IsTableCurrent && !s.MayLackTombstones }

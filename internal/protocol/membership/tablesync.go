@@ -63,14 +63,18 @@ type tableSyncRun struct {
 
 // copyAll has no timeout, because any one of pending may be the only member that knows of an evicted holder.
 func (r *tableSyncRun) copyAll(pending []panelDigests) {
-	warnAt := r.runtime.Now().Add(r.network.DepartureTimeout())
+	warnAt, sourceCount := r.runtime.Now().Add(r.network.DepartureTimeout()), len(pending)
 	for backoff := newRetryBackoff(r.network); ; sched.Sleep(r.runtime, backoff.NextDelay()) {
 		if r.publisher.GetLocalState().LeasedAt != r.leasedAt || !r.publisher.hasLease() {
 			return
 		}
 		if pending = slices.DeleteFunc(pending, r.tryCopy); len(pending) == 0 {
 			break
-		} else if r.runtime.Now() > warnAt {
+		}
+		if 2*len(pending) < sourceCount {
+			r.noteMostTables()
+		}
+		if r.runtime.Now() > warnAt {
 			r.logger.Warn("cannot copy the member table of some panel members", "count", len(pending), "first", pending[0].peer.Position())
 			sched.Sleep(r.runtime, r.network.LeaseDuration())
 		}
@@ -85,6 +89,16 @@ func (r *tableSyncRun) copyAll(pending []panelDigests) {
 				localState.missedActivations = nil
 			}
 		})
+	}
+}
+
+// noteMostTables makes LocalState.HasMostTables true for the lease of the run.
+func (r *tableSyncRun) noteMostTables() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if localState := *r.publisher.GetLocalState(); localState.LeasedAt == r.leasedAt {
+		localState.mostTablesLeasedAt = r.leasedAt
+		r.publisher.localState.Store(&localState)
 	}
 }
 

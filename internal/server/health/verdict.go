@@ -286,7 +286,7 @@ func (l *problemList) addStorage(o Observation) {
 	}
 	if o.NotaryStopCause != nil {
 		l.add(CodeNotaryStopped, api.HealthWarning, fmt.Sprintf("This notary attests no deletions: %v.", o.NotaryStopCause),
-			fullAdvice+" Or have the network's authority appoint a larger notary. Audits require its recent logs, so do not remove them.")
+			"If it lacks space: "+fullAdvice+" Or have the network's authority appoint a larger notary. Audits require its recent logs, so do not remove them.")
 	}
 }
 

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 )
 
@@ -29,6 +31,9 @@ const (
 	// A collector that passed on a head whose file has expired would make an honest member fail audits.
 	maxRelayedAge = 2 * rotationAge
 )
+
+// errNoTables is the stop cause of a notary whose member table may be outdated.
+var errNoTables = errors.New("it cannot copy the member tables of its panel, and its own may be outdated; check its connections")
 
 // Recorder keeps the network log while the node is a notary and has a lease.
 type Recorder struct {
@@ -96,11 +101,20 @@ func (r *Recorder) recordArrivalsUntil(deadline sched.Instant, changed sched.Sig
 			examined = view
 			r.writeLock.Lock()
 			if r.current != nil {
-				r.current.recordArrivals(r.config.Membership.ListMembers())
+				r.current.recordArrivals(r.listMembers())
 			}
 			r.writeLock.Unlock()
 		}
 	}
+}
+
+// listMembers returns the table without the present records that the snapshot retires. An old table has those until its peers have
+// confirmed their removal, and their entries would pass for returns. A running member with such a record raises its incarnation.
+func (r *Recorder) listMembers() []*identity.Member {
+	snapshot := r.config.Membership.GetLocalState().GetSnapshot()
+	return slices.DeleteFunc(r.config.Membership.ListMembers(), func(member *identity.Member) bool {
+		return member.IsPresent() && snapshot.Retires(retirement.Tenure{Position: member.Position(), Incarnation: member.Incarnation})
+	})
 }
 
 // GetStopCause returns why this notary attests nothing although it has a lease. It is nil on any other node.
@@ -191,9 +205,9 @@ func (r *Recorder) Resume() {
 }
 
 // mayStartLog reports whether a node with a lease may sign its whole table with the date now. A lease precedes the departures that
-// the node has missed, and an entry from before them would pass for a return. One panel member can withhold its table for longer than timeout.
+// the node has missed, and an entry from before them would pass for a return. One panel member can withhold its table, so most tables suffice after timeout.
 func mayStartLog(localState *membership.LocalState, now sched.Instant, timeout time.Duration) bool {
-	return localState.IsTableCurrent || now.Sub(localState.LeasedAt) >= timeout
+	return localState.IsTableCurrent || localState.HasMostTables() && now.Sub(localState.LeasedAt) >= timeout
 }
 
 // updateLog writes a checkpoint if the node may attest and one is due. The caller holds writeLock.
@@ -209,6 +223,10 @@ func (r *Recorder) updateLog() (mayAttest bool) {
 	var spaceErr error
 	if r.current == nil || !r.current.canContinue(now, tolerance) {
 		if !mayStartLog(localState, now, r.getInterval()) {
+			if now.Sub(localState.LeasedAt) >= 2*r.getInterval() {
+				r.discardHeads()
+				r.setStopCause(errNoTables)
+			}
 			return false
 		}
 		var maxSize int64
@@ -221,7 +239,7 @@ func (r *Recorder) updateLog() (mayAttest bool) {
 		}
 		r.startLog(now, maxSize)
 	}
-	r.current.recordMembers(r.config.Membership.ListMembers())
+	r.current.recordMembers(r.listMembers())
 	update, isDue := r.signUpdate(now, tolerance)
 	if !isDue {
 		return true

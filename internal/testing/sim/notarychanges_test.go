@@ -158,51 +158,103 @@ func TestRollingRestartOfNotariesKeepsGroupsVerified(t *testing.T) {
 	})
 }
 
-// checkLogOfReturningNotary evicts a member while a notary is down, calls beforeReturn, and returns an error unless the notary's next log has
-// only that eviction. A snapshot can remove the tombstone before the next checkpoint, and auditors would take an active entry for a return.
-func (f *guardFixture) checkLogOfReturningNotary(beforeReturn func()) error {
-	notary, evicted := f.members[0], f.members[guardMemberCount/2]
+// evictDuringNotaryOutage stops a notary, and evicts a member. listStates returns that member's states in the notary's later logs,
+// and the number of those logs. A snapshot can remove the tombstone before the next checkpoint, and auditors would take an active entry for a return.
+func (f *guardFixture) evictDuringNotaryOutage() (notary, evicted *member, listStates func() ([]networklog.State, int)) {
+	notary, evicted = f.members[0], f.members[guardMemberCount/2]
 	f.stopCleanly(notary)
 	f.stopNode(evicted, false)
 	f.sleep(3 * f.networkFile.DepartureTimeout())
 	f.require(f.getKnownState(f.members[1], evicted) == identity.StateDeparted, "%v is not evicted", evicted)
 	earlierPaths := listFiles(notary.disk.fs.CloneDurable(), networklog.Directory)
-	beforeReturn()
-	f.startNode(notary)
-	f.sleep(f.networkFile.DepartureTimeout())
-	durable := notary.disk.fs.CloneDurable()
-	var states []networklog.State
-	for _, name := range listFiles(durable, networklog.Directory) {
-		content, _ := vfs.ReadFile(durable, name)
-		for position, state := range networklog.WalkStates(content) {
-			if position == evicted.certificate.Position && !slices.Contains(earlierPaths, name) {
-				states = append(states, state)
+	return notary, evicted, func() (states []networklog.State, logCount int) {
+		durable := notary.disk.fs.CloneDurable()
+		for _, name := range listFiles(durable, networklog.Directory) {
+			if slices.Contains(earlierPaths, name) {
+				continue
+			}
+			logCount++
+			content, _ := vfs.ReadFile(durable, name)
+			for position, state := range networklog.WalkStates(content) {
+				if position == evicted.certificate.Position {
+					states = append(states, state)
+				}
 			}
 		}
+		return states, logCount
 	}
-	f.require(len(states) > 0, "%v has no new log with an entry for %v", notary, evicted)
-	if expected := []networklog.State{networklog.StateAbsent, networklog.StateAbsent}; !slices.Equal(states, expected) {
-		return fmt.Errorf("the new log has the states %v for %v, expected %v", states, evicted, expected)
-	}
-	return nil
+}
+
+func (f *guardFixture) requireLoggedStates(listStates func() ([]networklog.State, int), expected ...networklog.State) {
+	f.sleep(f.networkFile.DepartureTimeout())
+	states, logCount := listStates()
+	f.require(logCount > 0 && slices.Equal(states, expected), "%d new logs have the states %v for the evicted member, expected a log with %v", logCount, states, expected)
+}
+
+func (m *member) hasProblem(code api.ProblemCode) bool {
+	return slices.ContainsFunc(m.run.node.GetStatus().Problems, func(problem api.Problem) bool { return problem.Code == code })
 }
 
 func TestReturningNotaryLogsNoEvictedMemberAsActive(t *testing.T) {
 	t.Parallel()
+	const absent = networklog.StateAbsent
 	runGuardTest(t, "eviction during the outage", guardMemberCount, func(f *guardFixture) {
-		err := f.checkLogOfReturningNotary(func() {})
-		f.require(err == nil, "%v", err)
+		notary, _, listStates := f.evictDuringNotaryOutage()
+		f.startNode(notary)
+		f.requireLoggedStates(listStates, absent, absent)
+	})
+	runGuardTest(t, "no tables", guardMemberCount, func(f *guardFixture) {
+		notary, _, listStates := f.evictDuringNotaryOutage()
+		f.dropAllRequests(wire.MethodCompareMembers)
+		f.dropAllRequests(wire.MethodCompareTombstones)
+		f.startNode(notary)
+		f.sleep(f.networkFile.DepartureTimeout())
+		states, _ := listStates()
+		f.require(len(states) == 0, "a notary without tables has logged the states %v for the evicted member, expected none", states)
+		f.require(notary.hasProblem(health.CodeNotaryStopped), "%v does not report that it attests nothing", notary)
+		f.removeFilters()
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.requireLoggedStates(listStates, absent, absent)
+		f.require(!notary.hasProblem(health.CodeNotaryStopped), "%v still reports that it attests nothing", notary)
+	})
+	runGuardTest(t, "retirement during the outage", guardMemberCount, func(f *guardFixture) {
+		notary, evicted, listStates := f.evictDuringNotaryOutage()
+		f.requireSnapshot()
+		f.requireSnapshot()
+		f.sleep(settleDuration)
+		f.require(!f.members[1].knows(evicted), "%v is not retired", evicted)
+		f.addFilter(wire.MethodConfirmRetirement, func(packet *simnet.Packet, _, _ *member) { // The poll for that member is inconclusive.
+			if request, err := wire.Decode[wire.ConfirmRetirement](packet.Message); packet.Request == nil && err == nil {
+				for index, tenure := range request.Tenures {
+					if tenure.Position == evicted.certificate.Position {
+						request.Tenures[index].Position = f.members[1].certificate.Position
+					}
+				}
+				packet.Message = wire.Encode(wire.MethodConfirmRetirement, request)
+			}
+		})
+		f.startNode(notary)
+		f.requireLoggedStates(listStates)
+		f.removeFilters()
 	})
 }
 
-func TestKnownBugNotaryWithoutTablesLogsAnEvictedMemberAsActive(t *testing.T) {
+// The member's digests differ from all others, so that the notary's copy of the tables never ends.
+func TestOneMemberCannotSilenceANotary(t *testing.T) {
 	t.Parallel()
-	runKnownBugScript(t, "k157-retired-eviction", guardMemberCount, time.Minute, func(f *guardFixture) error {
-		defer f.removeFilters()
-		return f.checkLogOfReturningNotary(func() {
-			f.dropAllRequests(wire.MethodCompareMembers)
-			f.dropAllRequests(wire.MethodCompareTombstones)
+	runGuardTest(t, "withheld table", guardMemberCount, func(f *guardFixture) {
+		notary, _, listStates := f.evictDuringNotaryOutage()
+		withholder := f.members[notaryCount]
+		f.addFilter(wire.MethodHeartbeat, func(packet *simnet.Packet, sender, _ *member) {
+			if reply, err := wire.Decode[wire.HeartbeatReply](packet.Message); packet.Request != nil && sender == withholder && err == nil {
+				reply.TableDigest++
+				packet.Message = wire.Encode(wire.StatusOK, reply)
+			}
 		})
+		f.dropRequests(wire.MethodCompareMembers, func(_, receiver *member) bool { return receiver == withholder })
+		f.startNode(notary)
+		f.requireLoggedStates(listStates, networklog.StateAbsent, networklog.StateAbsent)
+		f.removeFilters()
 	})
 }
 
