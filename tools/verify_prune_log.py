@@ -43,7 +43,7 @@ NANOSECONDS_BY_UNIT = {"ns": 1, "us": 10**3, "µs": 10**3, "μs": 10**3, "ms": 1
 # pairs has each key with its digest, and group the challenged positions. The two dictionaries are keyed by position.
 Intent = collections.namedtuple("Intent", "nonce pairs group held_by_prover cited_by_prover")
 # An intent with confirmed deletions. deletion_count is the chain's count at the outcome.
-Batch = collections.namedtuple("Batch", "location pruner intent deleted_keys deletion_count")
+Batch = collections.namedtuple("Batch", "location pruner chain intent deleted_keys deletion_count")
 # The fields are in the order of their encoding.
 Checkpoint = collections.namedtuple("Checkpoint", "notary started_at size time root signature")
 CHECKPOINT_FORMAT = struct.Struct(">32sqQq32s64s")
@@ -227,6 +227,7 @@ class LogFile:
         try:
             with open(path, "rb") as file:
                 content = file.read(MAX_FILE_BYTES + 1)
+            self.digest = hashlib.sha256(content).hexdigest()
             self.version = 3 if int.from_bytes(content[16:20], "big") >= 3 else min(ring_count, 2)
             self.entries, self.has_torn_tail = split_entries(content, self.version)
             for number, entry in enumerate(self.entries):
@@ -327,7 +328,10 @@ class LogFile:
         self.deletions += [(intent.nonce, pairs[index]) for index in deleted]
         if deleted:
             deleted_keys = [pairs[index][:32] for index in deleted]
-            self.batches.append(Batch(f"{self.path}: entry {number}", self.pruner[1], intent, deleted_keys, self.count_deletions()))
+            self.batches.append(Batch(f"{self.path}: entry {number}", self.pruner[1], self.chain, intent, deleted_keys, self.count_deletions()))
+
+    def is_handed_over(self):
+        return (self.path.parent / f".handed-over-{self.digest}").exists()
 
     def list_unconfirmed(self):
         intents = self.open_intents.values()
@@ -342,8 +346,7 @@ def verify_chains(files):
         require(kept.entries[: len(file.entries)] == file.entries, f"{file.path} contradicts {kept.path}")
     previous, nonces = None, set()
     for _, file in sorted(longest.items()):
-        if previous and previous.pruner == file.pruner:
-            require(previous.chain == file.chain, f"node {file.pruner[1].hex()} has two chains, in {previous.path} and {file.path}")
+        if previous and (previous.pruner, previous.chain) == (file.pruner, file.chain):
             require(previous.is_sealed and not previous.has_torn_tail, f"{previous.path} does not end with a seal")
             expected = (previous.index + 1, previous.last_hash, previous.count_deletions())
             require((file.index, file.previous_hash, file.deletion_count) == expected, f"{file.path} does not continue {previous.path}")
@@ -352,6 +355,13 @@ def verify_chains(files):
             require(nonce not in nonces, f"{file.path}: nonce {nonce.hex()} is used twice")
             nonces.add(nonce)
         previous = file
+    chains_by_pruner = collections.defaultdict(lambda: collections.defaultdict(list))
+    for _, file in sorted(longest.items()):
+        chains_by_pruner[file.pruner[1]][file.chain].append(file)
+    for position, chains in chains_by_pruner.items():
+        *earlier_chains, latest = sorted(chains.values(), key=lambda chain: (chain[0].created_at, not chain[-1].is_handed_over()))
+        for chain in earlier_chains:
+            require(chain[-1].is_handed_over(), f"node {position.hex()} has two chains, in {chain[-1].path} and {latest[0].path}")
     return longest.values()
 
 
@@ -596,10 +606,10 @@ def select_network_logs(copies, files, network):
 
 
 def collect_heads(files):
-    """Returns the (count, hash prefix) of every entry of files, by the pruner's position."""
-    heads_by_pruner = collections.defaultdict(set)
+    """Returns the (count, hash prefix) of every entry of files, by the pruner's position and then by chain."""
+    heads_by_pruner = collections.defaultdict(lambda: collections.defaultdict(set))
     for file in files:
-        heads_by_pruner[file.pruner[1]] |= file.heads
+        heads_by_pruner[file.pruner[1]][file.chain] |= file.heads
     return heads_by_pruner
 
 
@@ -628,16 +638,24 @@ class NetworkState:
         return position in states and states[position][-1].state != ABSENT
 
 
-def count_lost_deletions(position, logs, state, pruner_heads, first_file, fetch_time):
+def precedes_files(head_count, head_date, first_files):
+    """Returns whether a head can be in the missing first files of a chain. first_files has the first given file of each chain."""
+    return any(
+        head_count <= file.deletion_count and not any(file.created_at < other.created_at <= head_date for other in first_files) for file in first_files
+    )
+
+
+def count_lost_deletions(position, logs, state, pruner_heads, first_files, fetch_time):
     """Verifies that each head of the member at position is found, has expired or is lost."""
-    counts = [count for count, _ in pruner_heads] or [0]
-    first_count, last_count, lost_counts = min(counts), max(counts), []
-    is_start_recent = first_file is not None and state.is_recent(first_file.created_at)
+    first_count = max((file.deletion_count for file in first_files), default=0)
+    last_count, lost_counts = max((count for count, _ in pruner_heads), default=0), []
+    is_start_recent = any(file.deletion_count > 0 and state.is_recent(file.created_at) for file in first_files)
     for log in logs:
         for head in log.heads.get(position, []):
             if is_found(head, pruner_heads):
                 continue
-            date, is_later = log.compute_date(head.time), head.deletion_count > first_count
+            date = log.compute_date(head.time)
+            is_later = not precedes_files(head.deletion_count, date, first_files)
             is_recent = state.is_recent(date, log.identity[0]) or (is_later and fetch_time is not None and date >= fetch_time - RECENT_NANOSECONDS)
             require(
                 not state.is_present(position) or not is_recent or state.is_accepted(position, date),
@@ -654,7 +672,7 @@ def count_lost_deletions(position, logs, state, pruner_heads, first_file, fetch_
 
 def verify_first_files(first_files, state):
     """Verifies that no present member lacks files that cannot have expired."""
-    for position, file in first_files.items():
+    for (position, _), file in first_files.items():
         require(
             file.deletion_count == 0 or not state.is_present(position) or not state.is_recent(file.created_at),
             f"node {position.hex()} has removed, shortened or forked its log: "
@@ -685,11 +703,12 @@ def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notari
         reason = "the given files have no log of an unrevoked notary that was running during the last fetch"
         require(running_notaries is None, f"the audit cannot show that no log is withheld: {reason}")
         return 0
-    first_files = {file.pruner[1]: file for file in sorted(files, key=lambda file: -file.index)}
-    positions = sorted({position for log in logs for position in log.heads} | first_files.keys())
-    lost_count = sum(
-        count_lost_deletions(position, logs, state, heads_by_pruner[position], first_files.get(position), fetch_time) for position in positions
-    )
+    first_files = {(file.pruner[1], file.chain): file for file in sorted(files, key=lambda file: -file.index)}
+    lost_count = 0
+    for position in sorted({position for log in logs for position in log.heads} | heads_by_pruner.keys()):
+        heads_by_chain = heads_by_pruner[position]
+        pruner_heads, starts = set().union(*heads_by_chain.values()), [first_files[position, chain] for chain in heads_by_chain]
+        lost_count += count_lost_deletions(position, logs, state, pruner_heads, starts, fetch_time)
     verify_first_files(first_files, state)
     verify_witnesses(logs_by_identity, state)
     return lost_count
@@ -765,7 +784,7 @@ def verify_groups(files, logs, heads_by_pruner):
     """Returns the number of confirmed deletions by verdict, and the problems that make the logs invalid."""
     counts, problems = dict.fromkeys((VERIFIED, UNVERIFIED, CONTRADICTED), 0), []
     for batch in (batch for file in files for batch in file.batches):
-        verdict, omitted = classify_batch(batch, logs, heads_by_pruner[batch.pruner])
+        verdict, omitted = classify_batch(batch, logs, heads_by_pruner[batch.pruner][batch.chain])
         counts[verdict] += len(batch.deleted_keys)
         if verdict == CONTRADICTED:
             problems.append(f"{batch.location}: the group leaves out the nearer members [{' '.join(member.hex() for member in omitted)}]")
@@ -845,9 +864,9 @@ def read_accepted_losses(path):
     for line in map(str.strip, re.split("[\r\n]", text)):
         if not line or line.startswith("#"):
             continue
-        match = re.fullmatch(r"([0-9a-fA-F]{64})\s+([0-9]+)", line)
-        if not match or int(match[2]) >= 1 << 40:
-            raise ValueError(f"accepted loss {line[:100]!r} is malformed, expected a position and seconds since the Unix epoch")
+        match = re.fullmatch(r"([0-9a-fA-F]{64})\s+([0-9]+)(?:\s+([0-9]+))?", line)
+        if not match or max(map(int, match.groups("0")[1:])) >= 1 << 40:
+            raise ValueError(f"accepted loss {line[:100]!r} is malformed, expected a position, seconds since the Unix epoch and optionally a count")
         position = bytes.fromhex(match[1])
         losses[position] = max(losses.get(position, 0), int(match[2]) * 10**9)
     return losses

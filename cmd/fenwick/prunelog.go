@@ -60,6 +60,24 @@ func newPruneLogShowCommand() *cobra.Command {
 	return command
 }
 
+// addAcceptLossesFlag returns the function that reads the file of --accept-losses. Without the flag, that returns no losses.
+func addAcceptLossesFlag(command *cobra.Command, usageSuffix string) func() (prunelog.AcceptedLosses, error) {
+	path := command.Flags().String("accept-losses", "", "count the losses in `FILE`, whose lines an earlier run has proposed, instead of failing"+usageSuffix)
+	return func() (losses prunelog.AcceptedLosses, _ error) {
+		if !command.Flags().Changed("accept-losses") {
+			return nil, nil
+		}
+		lines, err := textfile.ReadLines(*path)
+		if err == nil {
+			losses, err = prunelog.ParseAcceptedLosses(lines)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--accept-losses: %w", err)
+		}
+		return losses, nil
+	}
+}
+
 func newPruneLogVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --network FILE [--gateway URL] PATH...",
@@ -74,7 +92,7 @@ func newPruneLogVerifyCommand() *cobra.Command {
 	networkPath := command.Flags().String("network", "", "the trusted network `FILE`")
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
 	isStrict := command.Flags().Bool("strict", false, "also fail if a deletion is lost or unconfirmed, or the network logs do not verify its group")
-	lossesPath := command.Flags().String("accept-losses", "", "count the losses in `FILE`, whose lines an earlier run has proposed, instead of failing; --strict ignores it")
+	readLosses := addAcceptLossesFlag(command, "; --strict ignores it")
 	gateway := addGatewayFlags(command)
 	command.Flags().Lookup("gateway").Usage = "`URL` of any node's gateway, to fetch the deleted records from"
 	cobra.CheckErr(command.MarkFlagRequired("network"))
@@ -84,14 +102,8 @@ func newPruneLogVerifyCommand() *cobra.Command {
 			return err
 		}
 		options := prunelog.VerifyOptions{Network: network, IsStrict: *isStrict}
-		if command.Flags().Changed("accept-losses") {
-			lines, err := textfile.ReadLines(*lossesPath)
-			if err == nil {
-				options.AcceptedLosses, err = prunelog.ParseAcceptedLosses(lines)
-			}
-			if err != nil {
-				return fmt.Errorf("--accept-losses: %w", err)
-			}
+		if options.AcceptedLosses, err = readLosses(); err != nil {
+			return err
 		}
 		if command.Flags().Changed("gateway") {
 			gatewayClient, err := gateway.newClient()
@@ -137,7 +149,12 @@ func newPruneLogFetchCommand() *cobra.Command {
 	}
 	gateway := addGatewayFlags(command)
 	fetchesAll := command.Flags().Bool("all", false, "copy the log of every member, and of those that have left, and the network logs, through this gateway")
+	readLosses := addAcceptLossesFlag(command, "")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		losses, err := readLosses()
+		if err != nil {
+			return err
+		}
 		gatewayClient, err := gateway.newClient()
 		if err != nil {
 			return err
@@ -151,13 +168,17 @@ func newPruneLogFetchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		mirror.AcceptedLosses = losses
 		if *fetchesAll {
 			err = fetchAllLogs(command, mirror, gatewayClient)
 		} else {
 			err = mirror.Fetch(command.Context(), status.Position, gatewayClient)
-			err = errors.Join(err, logaudit.CheckNodeLog(command.Context(), gatewayClient, status.Position))
+			err = errors.Join(err, mirror.CheckNodeLog(command.Context(), gatewayClient, status.Position))
 		}
 		result := mirror.GetResult()
+		if result.AcceptedLossCount > 0 {
+			command.PrintErrf("notice: the logs lack %d deletions that their nodes have counted, which --accept-losses covers\n", result.AcceptedLossCount)
+		}
 		_, printErr := fmt.Fprintf(command.OutOrStdout(), "files downloaded %d (%s), unchanged %d\n",
 			result.DownloadedCount, humanize.IBytes(uint64(result.DownloadedBytes)), result.UnchangedCount)
 		return errors.Join(err, printErr)

@@ -12,7 +12,7 @@ func init() {
 			{"server/gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},
 		}},
 		{"a second chain is valid", detectByTest("cli/logaudit", "TestFetchAndVerifyNameNodeThatDiscardsItsLog"), []edit{
-			{"storage/prunelog/chain.go", "chainStarts[position] = file.name", ""},
+			{"storage/prunelog/chain.go", "latest != file &&", "false && latest != file &&"},
 		}},
 	})
 }

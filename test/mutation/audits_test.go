@@ -21,7 +21,7 @@ func init() {
 		{"audit without a notary passes", detectByCase("no running notary"), []edit{{withheld, `n.options.running.path != "" {`, "false {"}}},
 		{"only notary dates the audit", detectByCase("removed log and the only clock ahead"), []edit{{withheld, "!fetchedAt.IsZero()", "false"}}},
 		{"fork with an equal count loses nothing", detectByCase("fork with an equal count"), []edit{{withheld, "p.lowestLater.count <= last", "p.lowestLater.count < last"}}},
-		{"recent start of a leaver expires", detectByCase("recent start of a lost node"), []edit{{withheld, "isRecent := first > 0 &&", "isRecent := false &&"}}},
+		{"recent start of a leaver expires", detectByCase("recent start of a lost node"), []edit{{withheld, "isRecent := p.findRecentStart(state) != nil", "isRecent := false"}}},
 		{"recent head of a leaver expires", detectByCase("recent head of a lost node"), []edit{{withheld, "isRecent || state", "isRecent && state"}}},
 		{"strict audit passes a lost deletion", byStrict, []edit{{verify, " && r.LostDeletionCount == 0", ""}}},
 		{"strict audit passes an unconfirmed deletion", byStrict, []edit{{verify, " && r.UnconfirmedCount == 0", ""}}},
@@ -59,7 +59,7 @@ func init() {
 			{"server/node/stop.go", "n.notary.Reporter.Flush()", ""},
 		}},
 		{"accepted loss covers later heads", detectByTest("storage/prunelog", "TestAcceptedLossExcusesOnlyEarlierHeadsOfItsNode"), []edit{
-			{"storage/prunelog/acceptedlosses.go", "!date.After(l[position])", "!date.After(l[position]) || !l[position].IsZero()"},
+			{"storage/prunelog/acceptedlosses.go", "!date.After(l[position].Date)", "!date.After(l[position].Date) || !l[position].Date.IsZero()"},
 		}},
 		{"strict audit accepts a loss", detectByTest("storage/prunelog", "TestAcceptedLossExcusesOnlyEarlierNetworkLogs"), []edit{
 			{verify, "options.AcceptedLosses = nil", ""},
@@ -78,6 +78,21 @@ func init() {
 		}},
 		{"notary logs a retired member", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
 			{"server/notary/recorder.go", "return member.IsPresent() && snapshot", "return false && snapshot"},
+		}},
+		{"handed-over chain fails the audit", detectByTest("cli/logaudit", "TestSecondChainAfterALeavePassesTheAudit"), []edit{
+			{"cli/logaudit/assembledlog.go", "saveHandOverMarkers(handOvers)", "saveHandOverMarkers(nil)"},
+		}},
+		{"any chain counts as handed over", detectByTest("cli/logaudit", "TestSecondChainExcusesNoLossOfTheFirst"), []edit{
+			{"storage/prunelog/handover.go", "return err == nil", "return true"},
+		}},
+		{"expired files explain a later chain", detectByTest("storage/prunelog", "TestVerifyChainsOfSeveralLeaves"), []edit{
+			{withheld, "&& !slices.ContainsFunc(p.chains, isSuccessor)", "&& isSuccessor != nil"},
+		}},
+		{"head dates another chain", detectByTest("storage/prunelog", "TestVerifyChainsOfSeveralLeaves"), []edit{
+			{"storage/prunelog/notarized.go", "range slices.Backward(chain) {", "range slices.Backward(slices.Concat(n.pruners[pruner].chains...)) {"},
+		}},
+		{"accepted count covers any", detectByTest("cli/logaudit", "TestAcceptedLossCoversOnlyTheStatedMissingCount"), []edit{
+			{"cli/logaudit/fetchall.go", "missingCount > m.Accepted", "min(missingCount, 1) > m.Accepted"},
 		}},
 		{"clean stop drops the held heads", detectByTest("testing/sim", "TestHeldHeadSurvivesACleanStopOrALeave/restart of notaries"), []edit{
 			{"server/node/stop.go", "n.notary.Collector.Close()", ""},

@@ -19,7 +19,7 @@ func init() {
 			{groups, "isWithinHalfRing(span, l.ring.GetRingCount()) &&", ""},
 		}},
 		{"recent head expires", byAudit, []edit{{withheld, "state.isRecent(notary, head.date) {", "state.isRecent(notary, head.date) && head.count > first {"}}},
-		{"recent file expires", byAudit, []edit{{withheld, "if first > 0 && p.hasRecentStart(state) {", "if false {"}}},
+		{"recent file expires", byAudit, []edit{{withheld, "start != nil {", "false {"}}},
 		{"network log may be withheld", byAudit, []edit{{withheld, "if isGiven && log.HasCheckpoint(checkpoint) {", "if !isGiven || log.HasCheckpoint(checkpoint) {"}}},
 		{"unfetched network log is required", byAudit, []edit{{withheld, "&& witness.IsSettled(witnessed.Time)", ""}}},
 		{"notary witnesses nothing", detectByTest("testing/sim", "TestWithheldNetworkLogFailsAFirstAudit"), []edit{
@@ -38,7 +38,7 @@ func init() {
 			{"protocol/prune/checkpoints.go", "return checkpoints", "return checkpoints[:0]"},
 		}},
 		{"brief member is not recorded", detectByTest("testing/sim", "TestDeletionsForABriefMemberAreVerified"), []edit{
-			{"server/notary/recorder.go", "r.current.recordArrivals(r.config.Membership.ListMembers())", ""},
+			{"server/notary/recorder.go", "r.current.recordArrivals(r.listMembers())", ""},
 		}},
 		{"collector forges a head", byRecorder, []edit{{"server/notary/recorder.go", "if signed.Verify(r.config.Network.Authority) {", "if signed.Head.IsValid() {"}}},
 		{"collector replays an old head", byRecorder, []edit{{"server/notary/recorder.go", "&& signed.LogStartedAt >= logStartedAt-int64(maxRelayedAge)", ""}}},

@@ -87,7 +87,7 @@ func (l *assembledLog) hasLastLeave() bool {
 	return l.lastLeave.hasIncarnation && l.lastLeave.incarnation >= l.node.marker.incarnation
 }
 
-// selectRequiredFiles returns the files of announced that a mirror must have. latest has the pruner's own files, or else those of its last leave.
+// selectRequiredFiles returns the files of announced that a mirror must have. latest has, for each chain, the pruner's own files, or else those of its last leave.
 // Only a file that precedes all of latest in the same chain may have expired or been archived.
 func selectRequiredFiles(announced, latest []client.PruneLogFile) []client.PruneLogFile {
 	firstIndexes := map[prunelog.ChainID]uint32{}
@@ -116,6 +116,7 @@ func (l *assembledLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLog
 	l.candidates, l.isCurrent, l.isDownloaded = map[string][]candidate{}, map[string]bool{}, map[string]bool{}
 	var missingCount int64
 	var announced, latest []client.PruneLogFile
+	var handOvers []handOver
 	listErrors, hasManifest := map[record.Key]error{}, map[record.Key]bool{}
 	for _, address := range l.node.copies {
 		listing, err := l.gateway.ListMemberPruneLog(ctx, address)
@@ -137,6 +138,9 @@ func (l *assembledLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLog
 			}
 			announced = append(announced, listing.ExpectedFiles...)
 			rank := l.rankListing(listing)
+			if next, isValid := newHandOver(rank, listing.ExpectedFiles); isValid {
+				handOvers = append(handOvers, next)
+			}
 			if l.lastLeave.isBefore(rank) {
 				l.lastLeave, latest, missingCount = rank, nil, 0
 			}
@@ -148,7 +152,8 @@ func (l *assembledLog) ListPruneLogFiles(ctx context.Context) ([]client.PruneLog
 	}
 	maps.DeleteFunc(listErrors, func(id record.Key, _ error) bool { return hasManifest[id] })
 	l.hasUnlistedCopy = len(listErrors) > 0
-	l.listErr = errors.Join(append(slices.Collect(maps.Values(listErrors)), checkMissingCount(missingCount))...)
+	l.listErr = errors.Join(append(slices.Collect(maps.Values(listErrors)), l.mirror.checkMissingCount(l.node.marker.position, missingCount), l.mirror.saveHandOverMarkers(handOvers))...)
+	latest = append(latest, listEarlierChainFiles(handOvers, latest)...)
 	l.required = selectRequiredFiles(announced, latest)
 	for _, file := range slices.Concat(l.required, latest) {
 		l.isCurrent[file.Name] = true

@@ -22,6 +22,7 @@ type auditedNetwork struct {
 	// keptDirectories has the copy of each keeper, in order of incarnation. The listing of an empty path fails.
 	keptDirectories []string
 	missingCount    int64
+	accepted        prunelog.AcceptedLosses
 }
 
 var (
@@ -54,8 +55,8 @@ func (n auditedNetwork) fetchAll(t *testing.T, directory string) (census Census,
 			for _, path := range listFiles(served) {
 				listing.Files = append(listing.Files, client.PruneLogFile{Name: filepath.Base(path), Size: must(os.Stat(path)).Size()})
 			}
-			if isKept {
-				listing.ExpectedFiles, listing.MissingCount = listing.Files, n.missingCount
+			if listing.MissingCount = n.missingCount; isKept {
+				listing.ExpectedFiles = listing.Files
 				listing.Incarnation = new(incarnations[r.PathValue("position")])
 			}
 		}
@@ -66,7 +67,9 @@ func (n auditedNetwork) fetchAll(t *testing.T, directory string) (census Census,
 	})
 	server := httptest.NewServer(routes)
 	defer server.Close()
-	census, err := must(OpenMirror(directory)).FetchAll(t.Context(), must(client.New(server.URL)), func(failure error) { reported = errors.Join(reported, failure) })
+	mirror := must(OpenMirror(directory))
+	mirror.AcceptedLosses = n.accepted
+	census, err := mirror.FetchAll(t.Context(), must(client.New(server.URL)), func(failure error) { reported = errors.Join(reported, failure) })
 	requireNoError(t, err)
 	return census, reported
 }

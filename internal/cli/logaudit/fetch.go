@@ -3,6 +3,7 @@ package logaudit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,10 +45,15 @@ type Remote interface {
 type FetchResult struct {
 	DownloadedCount, UnchangedCount int
 	DownloadedBytes                 int64
+	// AcceptedLossCount is the deletions that nodes have reported as missing, and that Mirror.AcceptedLosses covers.
+	AcceptedLossCount int64
 }
 
 // Mirror is a directory with copies of the logs of any number of nodes. Different nodes may be fetched concurrently.
 type Mirror struct {
+	// AcceptedLosses may be set before the first fetch.
+	AcceptedLosses prunelog.AcceptedLosses
+
 	directory string
 	// earlierPaths has the files that existed when the mirror was opened.
 	earlierPaths map[placement.Position]map[prunelog.FileID]string
@@ -111,6 +117,7 @@ func (m *Mirror) addResult(added FetchResult) {
 	m.result.DownloadedCount += added.DownloadedCount
 	m.result.UnchangedCount += added.UnchangedCount
 	m.result.DownloadedBytes += added.DownloadedBytes
+	m.result.AcceptedLossCount += added.AcceptedLossCount
 }
 
 // Fetch copies the log of the node at position, except the files that have not changed. It never discards an entry that it
@@ -167,7 +174,8 @@ func (m *Mirror) fetchFiles(ctx context.Context, position placement.Position, re
 			return conflicts
 		}
 	}
-	return errors.Join(conflicts, checkContinuation(slices.Collect(maps.Keys(m.earlierPaths[position])), servedIDs))
+	isHandedOver := func(id prunelog.FileID) bool { return prunelog.IsHandedOver(m.findPath(position, id)) }
+	return errors.Join(conflicts, checkContinuation(slices.Collect(maps.Keys(m.earlierPaths[position])), servedIDs, isHandedOver))
 }
 
 func (m *Mirror) downloadFile(ctx context.Context, remote Remote, name string) ([]byte, error) {
@@ -192,17 +200,25 @@ func matchesListing(path string, listed client.PruneLogFile) bool {
 	return err == nil && startsWithFile(content, listed)
 }
 
+// listNewestFiles returns the file of ids with the greatest index in each chain, in ascending order of chain.
+func listNewestFiles(ids []prunelog.FileID) []prunelog.FileID {
+	sorted := slices.SortedFunc(slices.Values(ids), func(a, b prunelog.FileID) int {
+		return cmp.Or(cmp.Compare(a.Chain, b.Chain), cmp.Compare(b.Index, a.Index))
+	})
+	return slices.CompactFunc(sorted, func(a, b prunelog.FileID) bool { return a.Chain == b.Chain })
+}
+
 // checkContinuation returns ErrDiscarded unless served is one chain, and has the newest file of each chain in earlier.
-func checkContinuation(earlier, served []prunelog.FileID) (err error) {
-	if index := slices.IndexFunc(served, func(id prunelog.FileID) bool { return id.Chain != served[0].Chain }); index >= 0 {
-		err = fmt.Errorf("%w: %s and %s are of different chains", ErrDiscarded, served[0].FormatName(), served[index].FormatName())
+// A chain whose newest file isHandedOver is complete, so it may precede another, and its kept copies may expire.
+func checkContinuation(earlier, served []prunelog.FileID, isHandedOver func(prunelog.FileID) bool) (err error) {
+	if unfinished := listNewestFiles(served); len(unfinished) > 1 {
+		if unfinished = slices.DeleteFunc(unfinished, isHandedOver); len(unfinished) > 1 {
+			err = fmt.Errorf("%w: %s and %s are of different chains", ErrDiscarded, unfinished[0].FormatName(), unfinished[1].FormatName())
+		}
 	}
-	newestIndexes := map[prunelog.ChainID]uint32{}
-	for _, id := range earlier {
-		newestIndexes[id.Chain] = max(newestIndexes[id.Chain], id.Index)
-	}
-	for _, chain := range slices.Sorted(maps.Keys(newestIndexes)) {
-		if newest := (prunelog.FileID{Chain: chain, Index: newestIndexes[chain]}); !slices.Contains(served, newest) {
+	for _, newest := range listNewestFiles(earlier) {
+		isChainServed := slices.ContainsFunc(served, func(id prunelog.FileID) bool { return id.Chain == newest.Chain })
+		if !slices.Contains(served, newest) && (isChainServed || !isHandedOver(newest)) {
 			err = errors.Join(err, fmt.Errorf("%w: the node no longer has %s, its newest file at an earlier fetch", ErrDiscarded, newest.FormatName()))
 		}
 	}

@@ -56,22 +56,23 @@ type Census struct {
 	Unconfirmed []placement.Position
 }
 
-// checkMissingCount returns ErrDiscarded if a log lacks deletions that its node has counted.
-func checkMissingCount(missingCount int64) error {
-	if missingCount > 0 {
-		return fmt.Errorf("%w: it lacks %d deletions that the node has counted", ErrDiscarded, missingCount)
+// checkMissingCount returns ErrDiscarded if the log of the node at position lacks more of the deletions that it has counted than the auditor has accepted.
+func (m *Mirror) checkMissingCount(position placement.Position, missingCount int64) error {
+	if missingCount > m.AcceptedLosses[position].MissingCount {
+		return fmt.Errorf("%w: it lacks %d deletions that the node has counted%s", ErrDiscarded, missingCount, prunelog.DescribeCountAcceptance(position, missingCount))
 	}
+	m.addResult(FetchResult{AcceptedLossCount: max(0, missingCount)})
 	return nil
 }
 
 // CheckNodeLog returns an error if the node at position reports that it cannot read its log, or that the log lacks deletions.
 // The list of files that Fetch uses shows neither.
-func CheckNodeLog(ctx context.Context, gateway *client.Client, position placement.Position) error {
+func (m *Mirror) CheckNodeLog(ctx context.Context, gateway *client.Client, position placement.Position) error {
 	listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: position})
 	if statusErr, ok := errors.AsType[*client.StatusError](err); ok && statusErr.StatusCode == http.StatusNotFound {
 		return nil // An earlier version lacks this listing.
 	}
-	if err = cmp.Or(err, checkMissingCount(listing.MissingCount)); err != nil {
+	if err = cmp.Or(err, m.checkMissingCount(position, listing.MissingCount)); err != nil {
 		return fmt.Errorf("node %s: %w", position, err)
 	}
 	return nil
@@ -114,6 +115,9 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	positions = slices.AppendSeq(positions, maps.Keys(m.markers))
 	for index := range members {
 		listed[members[index].Position] = &members[index].Member
+		if err := m.checkMissingCount(members[index].Position, members[index].listing.MissingCount); err != nil {
+			report(fmt.Errorf("node %s: %w", members[index].Position, err))
+		}
 	}
 	slices.SortFunc(positions, placement.Position.Compare)
 	var retired []placement.Position // protected by mutex
@@ -366,7 +370,7 @@ func requestListings(ctx context.Context, gateway *client.Client, members []clie
 			if !isPresent(member) && isUnanswered(err) {
 				return nil
 			}
-			if err = cmp.Or(err, checkMissingCount(listing.MissingCount)); err != nil {
+			if err != nil {
 				report(fmt.Errorf("node %s: %w", member.Position, err))
 			}
 			return nil

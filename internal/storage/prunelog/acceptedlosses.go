@@ -1,6 +1,7 @@
 package prunelog
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -9,26 +10,41 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
-// AcceptedLosses has, for each node whose loss the auditor has accepted, the date of the last network log entry that the acceptance covers.
+// AcceptedLosses has each node whose loss the auditor has accepted.
 // Nothing in the logs tells a replaced disk from a removed log, so only the auditor can accept one.
-type AcceptedLosses map[placement.Position]time.Time
+type AcceptedLosses map[placement.Position]AcceptedLoss
 
-// ParseAcceptedLosses parses lines of the form "POSITION SECONDS". Of several lines for one position, the latest date applies.
+// AcceptedLoss bounds the loss of one node.
+type AcceptedLoss struct {
+	// Date is that of the last network log entry that the acceptance covers.
+	Date time.Time
+	// MissingCount is the number of deletions that the node may report to a fetch as missing from its log.
+	MissingCount int64
+}
+
+// ParseAcceptedLosses parses lines of the form "POSITION SECONDS [COUNT]". Of several lines for one position, the greatest values apply.
 func ParseAcceptedLosses(lines []string) (AcceptedLosses, error) {
 	losses := AcceptedLosses{}
 	for _, line := range lines {
 		fields := strings.Fields(line)
-		var position placement.Position
-		if len(fields) != 2 || position.UnmarshalText([]byte(fields[0])) != nil {
-			return nil, fmt.Errorf("accepted loss %.100q is malformed, expected a position and seconds since the Unix epoch", line)
+		if len(fields) == 2 {
+			fields = append(fields, "0")
 		}
-		date, err := parseUnixSeconds(fields[1])
-		if err != nil {
+		var position placement.Position
+		if len(fields) != 3 || position.UnmarshalText([]byte(fields[0])) != nil {
+			return nil, fmt.Errorf("accepted loss %.100q is malformed, expected a position, seconds since the Unix epoch and optionally a count", line)
+		}
+		date, dateErr := parseUnixSeconds(fields[1])
+		count, countErr := strconv.ParseUint(fields[2], 10, 40)
+		if err := cmp.Or(dateErr, countErr); err != nil {
 			return nil, fmt.Errorf("accepted loss of node %s: %w", position, err)
 		}
-		if date.After(losses[position]) {
-			losses[position] = date
+		loss := losses[position]
+		if date.After(loss.Date) {
+			loss.Date = date
 		}
+		loss.MissingCount = max(loss.MissingCount, int64(count))
+		losses[position] = loss
 	}
 	return losses, nil
 }
@@ -40,10 +56,17 @@ func parseUnixSeconds(text string) (time.Time, error) {
 
 // coversEntry reports whether l excuses the node at position for what an entry of a network log with date requires.
 func (l AcceptedLosses) coversEntry(position placement.Position, date time.Time) bool {
-	return !date.After(l[position])
+	return !date.After(l[position].Date)
 }
+
+const acceptanceFormat = `; a replaced or restored disk does this too, and the line "%s %s" in --accept-losses accepts it`
 
 // describeAcceptance returns the end of a problem that a line with position and lastDate would excuse.
 func describeAcceptance(position placement.Position, lastDate time.Time) string {
-	return fmt.Sprintf(`; a replaced or restored disk does this too, and the line "%s %d" in --accept-losses accepts it`, position, lastDate.Add(time.Second-1).Unix())
+	return fmt.Sprintf(acceptanceFormat, position, fmt.Sprint(lastDate.Add(time.Second-1).Unix()))
+}
+
+// DescribeCountAcceptance returns the end of a failure that a line with position and missingCount would excuse. That line excuses no head.
+func DescribeCountAcceptance(position placement.Position, missingCount int64) string {
+	return fmt.Sprintf(acceptanceFormat, position, fmt.Sprint("0 ", missingCount))
 }

@@ -33,25 +33,42 @@ func (v *verification) checkEntries(file *parsedFile) {
 	}
 }
 
-// checkChains checks how each of files, which are in the order of their chains, starts one or continues the previous.
-func (v *verification) checkChains(files []*fileSummary) {
-	// chainStarts has the name of the first file of each pruner's chain.
-	chainStarts := map[placement.Position]string{}
+// splitChains divides files, which are in the order of their chains, into those.
+func splitChains(files []*fileSummary) (chains [][]*fileSummary) {
 	for index, file := range files {
-		if index > 0 && files[index-1].header.id.Chain == file.header.id.Chain && files[index-1].header.pruner == file.header.pruner {
-			v.checkFileLink(files[index-1], file)
-			continue
+		if index == 0 || files[index-1].header.id.Chain != file.header.id.Chain || files[index-1].header.pruner != file.header.pruner {
+			chains = append(chains, nil)
 		}
-		v.report.ChainCount++
-		position := file.header.pruner.Position
-		if other, exists := chainStarts[position]; exists {
-			v.reportHeader(file, "node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing", position, other)
+		chains[len(chains)-1] = append(chains[len(chains)-1], file)
+	}
+	return chains
+}
+
+// checkChains checks how each file of chains starts one or continues the previous, and that a pruner has handed over each chain but its latest.
+func (v *verification) checkChains(chains [][]*fileSummary) {
+	v.report.ChainCount = len(chains)
+	// latestStarts has the first file of each pruner's chain that starts last.
+	latestStarts := map[placement.Position]*fileSummary{}
+	for _, chain := range chains {
+		position := chain[0].header.pruner.Position
+		if latest := latestStarts[position]; latest == nil || chain[0].createdAt.After(latest.createdAt) {
+			latestStarts[position] = chain[0]
+		} else if chain[0].createdAt.Equal(latest.createdAt) && !chain[len(chain)-1].isHandedOver() {
+			latestStarts[position] = chain[0]
 		}
-		chainStarts[position] = file.name
+	}
+	for _, chain := range chains {
+		file, position := chain[0], chain[0].header.pruner.Position
+		if latest := latestStarts[position]; latest != file && !chain[len(chain)-1].isHandedOver() {
+			v.reportHeader(latest, "node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing", position, file.name)
+		}
 		if file.header.id.Index > 0 {
 			v.notices.add(NoticeEarlierFiles, file.name, 0, int(file.header.id.Index))
 		} else if file.previousHash != (entryHash{}) || file.header.deletionCount != 0 {
 			v.reportHeader(file, "file 0 of a chain has previous hash %x and %d earlier deletions, expected zero", file.previousHash, file.header.deletionCount)
+		}
+		for index, next := range chain[1:] {
+			v.checkFileLink(chain[index], next)
 		}
 	}
 }

@@ -107,11 +107,11 @@ func (n *notarization) loadWindow() {
 	n.window, n.pendingLogs = slices.DeleteFunc(window, func(log namedNetworkLog) bool { return log.Log == nil }), n.pendingLogs[count:]
 }
 
-// checkNetworkLogs gives the batches of files their verdicts, and reports what the logs show to be withheld. The first window is loaded.
-func (n *notarization) checkNetworkLogs(files []*fileSummary) {
-	for _, file := range files {
-		pruner := n.getPruner(file.header.pruner.Position)
-		pruner.files = append(pruner.files, file)
+// checkNetworkLogs gives the batches of chains their verdicts, and reports what the logs show to be withheld. The first window is loaded.
+func (n *notarization) checkNetworkLogs(chains [][]*fileSummary) {
+	for _, chain := range chains {
+		pruner := n.getPruner(chain[0].header.pruner.Position)
+		pruner.chains = append(pruner.chains, chain)
 	}
 	for ; !n.isStopped(); n.loadWindow() {
 		n.noteWindow()
@@ -193,7 +193,7 @@ func (n *notarization) checkFork(log namedOutline, checkpoint proof.NotaryCheckp
 	}
 }
 
-// prunerComparison compares the files of one pruner with one window.
+// prunerComparison compares one chain of a pruner with one window.
 type prunerComparison struct {
 	*notarization
 	pruner placement.Position
@@ -202,29 +202,39 @@ type prunerComparison struct {
 }
 
 func (n *notarization) comparePruner(pruner *prunerSummary) {
-	window := n.window
-	c := prunerComparison{notarization: n, pruner: pruner.position, isFound: map[proof.LogHead]bool{}}
-	var headCounts []int64
-	for _, log := range window {
+	isFound := map[proof.LogHead]bool{}
+	for _, chain := range pruner.chains {
+		for head, isInChain := range n.compareChain(pruner.position, chain) {
+			isFound[head] = isFound[head] || isInChain
+		}
+	}
+	for _, log := range n.window {
 		for _, head := range log.ListHeads(pruner.position) {
+			if !isFound[head.LogHead] {
+				pruner.addMissingHead(log.ID.Notary, missingHead{head.DeletionCount, log.ToDate(head.Time), log.name})
+			}
+		}
+	}
+}
+
+// compareChain returns, for each head that the window has of pruner, whether it is an entry of chain. Only those date the batches of chain.
+func (n *notarization) compareChain(pruner placement.Position, chain []*fileSummary) map[proof.LogHead]bool {
+	c := prunerComparison{notarization: n, pruner: pruner, isFound: map[proof.LogHead]bool{}}
+	var headCounts []int64
+	for _, log := range n.window {
+		for _, head := range log.ListHeads(pruner) {
 			c.isFound[head.LogHead], headCounts = false, append(headCounts, head.DeletionCount)
 		}
 	}
 	// The heads that date a batch are in its file or a later one.
-	for _, file := range slices.Backward(pruner.files) {
+	for _, file := range slices.Backward(chain) {
 		isInFile := func(count int64) bool { return file.header.deletionCount <= count && count <= file.lastCount }
 		isCited := func(log *networklog.Log) bool { return slices.Contains(file.citedLogs, log.ID) }
 		if slices.ContainsFunc(headCounts, isInFile) || slices.ContainsFunc(n.citable, isCited) {
 			c.compareFile(file)
 		}
 	}
-	for _, log := range window {
-		for _, head := range log.ListHeads(pruner.position) {
-			if !c.isFound[head.LogHead] {
-				pruner.addMissingHead(log.ID.Notary, missingHead{head.DeletionCount, log.ToDate(head.Time), log.name})
-			}
-		}
-	}
+	return c.isFound
 }
 
 func (c *prunerComparison) compareFile(summary *fileSummary) {

@@ -53,6 +53,8 @@ func TestAcceptedLossExcusesOnlyEarlierHeadsOfItsNode(t *testing.T) {
 	f, notary := newRestoredFixture()
 	f.fetchedAt = testTime
 	_, line := verifyWithAcceptance(t, f, "", false, false)
+	verifyWithAcceptance(t, f, line[:64]+" 0 1000", false, false)
+	verifyWithAcceptance(t, f, line+" 18", false, true)
 	report, _ := verifyWithAcceptance(t, f, "\ufeff# A restore\r\n\r\n "+strings.ToUpper(line)+"\r\n"+line[:64]+"\t1\r\n", false, true)
 	if len(report.LostLogs) != 1 || report.LostLogs[0].Pruner != testPruner.certificate.Position || report.VerifiedGroupCount != report.DeletionCount {
 		t.Errorf("the report is %+v, expected the member's lost log and only verified groups", report)
@@ -86,10 +88,10 @@ func TestAcceptedLossExcusesOnlyEarlierNetworkLogs(t *testing.T) {
 
 func FuzzParseAcceptedLosses(f *testing.F) {
 	position := testPruner.certificate.Position.String()
-	for _, line := range []string{position + " 1", position, position + " -1", position + " 1 2", "ab 1", position + " 2030-01-01"} {
+	for _, line := range []string{position + " 1", position, position + " -1", position + " 1 2", position + " 1 -2", position + " 1 2 3", "ab 1", position + " 2030-01-01"} {
 		f.Add(line)
 	}
-	isWellFormed := regexp.MustCompile(`^[0-9a-fA-F]{64} [0-9]+$`).MatchString
+	isWellFormed := regexp.MustCompile(`^[0-9a-fA-F]{64} [0-9]+( [0-9]+)?$`).MatchString
 	f.Fuzz(func(t *testing.T, line string) {
 		losses, err := ParseAcceptedLosses([]string{line})
 		if err == nil && !isWellFormed(strings.Join(strings.Fields(line), " ")) {

@@ -21,6 +21,8 @@ var errFileTooLarge = fmt.Errorf("the file exceeds the limit of %d bytes", MaxFi
 // source is a log file on the operating system's filesystem or on a vfs.FS.
 type source struct {
 	name string
+	// isOSFile is set if name is a path of the operating system.
+	isOSFile bool
 	// open returns the file and its current size.
 	open func() (readerAtCloser, int64, error)
 }
@@ -31,7 +33,7 @@ type readerAtCloser interface {
 }
 
 func newOSSource(name string) source {
-	return source{name: name, open: func() (readerAtCloser, int64, error) {
+	return source{name: name, isOSFile: true, open: func() (readerAtCloser, int64, error) {
 		info, err := os.Stat(name)
 		if err != nil {
 			return nil, 0, err

@@ -39,10 +39,12 @@ type draft struct {
 	headers [3]header
 	files   [3][]draftEntry
 	signer  identity.PrivateKey
+	// wallTime is that of every entry.
+	wallTime time.Time
 }
 
 func newDraft() *draft {
-	log := &draft{signer: testPruner.key}
+	log := &draft{signer: testPruner.key, wallTime: testTime}
 	for fileIndex := range log.files {
 		log.headers[fileIndex] = header{
 			version: formatVersion, network: testNetwork.Authority, pruner: testPruner.certificate,
@@ -75,7 +77,7 @@ func (d *draft) sign() signedLog {
 	for fileIndex, entries := range d.files {
 		parts := [][]byte{encodePreamble(formatVersion)}
 		for number := range len(entries) + 1 {
-			item := entry{kind: kindHeader, number: uint32(number), wallTime: testTime, previousHash: hash, body: d.headers[fileIndex].encode()}
+			item := entry{kind: kindHeader, number: uint32(number), wallTime: d.wallTime, previousHash: hash, body: d.headers[fileIndex].encode()}
 			if number > 0 {
 				current := entries[number-1]
 				item.kind, item.body = kindSeal, nil

@@ -179,10 +179,11 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 	var loader sync.WaitGroup
 	loader.Go(notarized.loadWindow) // One core parses a log, so the others would wait for it.
 	files := v.checkFiles(groupCopies(sources, v.problems.add))
-	v.checkChains(files)
+	chains := splitChains(files)
+	v.checkChains(chains)
 	v.checkNonces(files)
 	loader.Wait()
-	notarized.checkNetworkLogs(files)
+	notarized.checkNetworkLogs(chains)
 	v.countDeletions(files)
 	v.report.Notices = v.notices.sort()
 	v.report.RecomputedCount = v.recomputedCount.Load()

@@ -17,7 +17,7 @@ const recentAge = 25 * 24 * time.Hour
 // prunerSummary has the files of one member, and those of its recorded heads that they lack and that decide its verdict.
 type prunerSummary struct {
 	position placement.Position
-	files    []*fileSummary
+	chains   [][]*fileSummary
 	// latestMissing has the latest missing head that each notary has recorded. Their clocks may differ.
 	// latestEarlier has the latest of those up to the start of the files, and latestLater is the latest other one of any notary.
 	latestMissing, latestEarlier map[identity.PublicKey]missingHead
@@ -35,12 +35,22 @@ type missingHead struct {
 	logName string
 }
 
-// getCounts returns the deletion counts at the start and at the end of the files.
+// getCounts returns the greatest deletion counts at the start and at the end of a chain.
 func (p *prunerSummary) getCounts() (first, last int64) {
-	if len(p.files) == 0 {
-		return 0, 0
+	for _, chain := range p.chains {
+		first, last = max(first, chain[0].header.deletionCount), max(last, chain[len(chain)-1].lastCount)
 	}
-	return p.files[0].header.deletionCount, p.files[len(p.files)-1].lastCount
+	return first, last
+}
+
+// precedesFiles reports whether head can be in the missing first files of a chain. It cannot if a later chain had started by its date.
+func (p *prunerSummary) precedesFiles(head missingHead) bool {
+	return slices.ContainsFunc(p.chains, func(chain []*fileSummary) bool {
+		isSuccessor := func(other []*fileSummary) bool {
+			return other[0].createdAt.After(chain[0].createdAt) && !other[0].createdAt.After(head.date)
+		}
+		return head.count <= chain[0].header.deletionCount && !slices.ContainsFunc(p.chains, isSuccessor)
+	})
 }
 
 func (p *prunerSummary) addMissingHead(notary identity.PublicKey, head missingHead) {
@@ -50,7 +60,7 @@ func (p *prunerSummary) addMissingHead(notary identity.PublicKey, head missingHe
 	if head.date.After(p.latestMissing[notary].date) {
 		p.latestMissing[notary] = head
 	}
-	if first, _ := p.getCounts(); head.count <= first {
+	if p.precedesFiles(head) {
 		if head.count > p.highestEarlier.count {
 			p.highestEarlier = head
 		}
@@ -94,22 +104,27 @@ func (p *prunerSummary) findWithheld(state networkState, fetchedAt time.Time, ac
 	if !accepted.coversEntry(p.position, p.latestLater.date) && !fetchedAt.IsZero() && !p.latestLater.date.Before(fetchedAt.Add(-recentAge)) {
 		return describeHead(p.latestLater)
 	}
-	if first > 0 && p.hasRecentStart(state) {
-		return describe(p.files[0].name, "its given files start on %s, after %d deletions, too recently for those to have expired",
-			p.files[0].createdAt.Format(time.DateOnly), first)
+	if start := p.findRecentStart(state); start != nil {
+		return describe(start.name, "its given files start on %s, after %d deletions, too recently for those to have expired",
+			start.createdAt.Format(time.DateOnly), start.header.deletionCount)
 	}
 	return Problem{}, false
 }
 
-// hasRecentStart reports whether the first file, which must exist, is too recent for its predecessor to have expired.
-func (p *prunerSummary) hasRecentStart(state networkState) bool {
-	return !p.files[0].createdAt.Before(state.date.Add(-recentAge))
+// findRecentStart returns the first file of a chain that follows deletions, and is too recent for its predecessor to have expired, or nil.
+func (p *prunerSummary) findRecentStart(state networkState) *fileSummary {
+	for _, chain := range p.chains {
+		if chain[0].header.deletionCount > 0 && !chain[0].createdAt.Before(state.date.Add(-recentAge)) {
+			return chain[0]
+		}
+	}
+	return nil
 }
 
 // countUnexpiredDeletions returns the deletions before the files if the last of the missing files cannot have expired, and otherwise 0.
 func (p *prunerSummary) countUnexpiredDeletions(state networkState) int64 {
 	first, _ := p.getCounts()
-	isRecent := first > 0 && p.hasRecentStart(state)
+	isRecent := p.findRecentStart(state) != nil
 	for notary, head := range p.latestEarlier {
 		isRecent = isRecent || state.isRecent(notary, head.date)
 	}
@@ -145,7 +160,7 @@ func (n *notarization) checkWithholding() {
 		n.notices.add(NoticeExpiredHead, pruner.highestEarlier.logName, 0, int(pruner.highestEarlier.count))
 		lostCount, file := pruner.countLostDeletions(), pruner.highestLater.logName
 		if unexpiredCount := pruner.countUnexpiredDeletions(state); hasCurrentLog && unexpiredCount > 0 {
-			lostCount, file = lostCount+unexpiredCount, pruner.files[0].name
+			lostCount, file = lostCount+unexpiredCount, pruner.chains[0][0].name
 		}
 		if lostCount > 0 {
 			n.notices.add(NoticeLostLog, file, 0, int(lostCount))
