@@ -28,3 +28,15 @@
 ## Still open
 
 A crash between the outcome's fsync and the arrival of the request, or a failure of both the pruner and the holder. Only a deletion that waits for another member would exclude the first. `TestKnownBugCrashBeforeAHeadIsHeldLeavesGroupsUnverified` shows it.
+
+## Three leads on held heads and tombstones
+
+Found by reading, by a model that did not write the code. Each test below failed before its fix.
+
+| Lead | Result | Test |
+| --- | --- | --- |
+| A failed hold is never repeated | True, and a head that appeared during the pause after a failure was not held at all. The pruner now tries each head up to 3 times, *T*/4 or 10 s apart. That triples the requests to members that never hold one, such as those of aa26e3ce. | `TestFailedHoldIsRepeated` |
+| A collector passes on a lost chain's head after the auditor has accepted the loss | True. Each report of the new chain had a lower count, and so postponed the old head by 1.5*T*, without a bound. The new chain's heads were not held meanwhile. A head is now postponed once, and a hold with no greater count passes the earlier head on at once. | `TestReportsOfANewChainPostponeALostHeadOnce`, `TestHeadOfANewChainIsHeldAndTheLostOneForwarded` |
+| Tombstones exceed the log of a small notary | No bug, by arithmetic. A log ends at its first checkpoint if that takes a quarter of the notary's space for logs, or the rest of it. 30 daily logs fit only if each is below 3% of that space, so such a notary stops attesting in any case, with `notary_stopped`. For 5,000 tombstones on 32 rings, they need 1.2 GB of capacity. | `TestSmallNotaryKeepsRecentLogs` has the stop |
+
+An honest collector thus passes a head on within 3*T* of its arrival. A dishonest one can for the 2 days in which a notary accepts a relayed head, and the auditor then has to accept the same loss with a later date.

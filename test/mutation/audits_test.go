@@ -94,6 +94,12 @@ func init() {
 		{"accepted count covers any", detectByTest("cli/logaudit", "TestAcceptedLossCoversOnlyTheStatedMissingCount"), []edit{
 			{"cli/logaudit/fetchall.go", "missingCount > m.Accepted", "min(missingCount, 1) > m.Accepted"},
 		}},
+		{"failed hold is not repeated", detectByTest("testing/sim", "TestFailedHoldIsRepeated"), []edit{
+			{"server/notary/reporter.go", "if remainingCount > 0 {", "if false {"},
+		}},
+		{"new chain postpones a lost head", detectByTest("server/notary", "TestReportsOfANewChainPostponeALostHeadOnce"), []edit{
+			{"server/notary/heldheads.go", " && !held.isPostponed", ""},
+		}},
 		{"clean stop drops the held heads", detectByTest("testing/sim", "TestHeldHeadSurvivesACleanStopOrALeave/restart of notaries"), []edit{
 			{"server/node/stop.go", "n.notary.Collector.Close()", ""},
 		}},
@@ -101,7 +107,7 @@ func init() {
 			{"server/notary/heldheads.go", "c.forwardHead(held.signed)", ""},
 		}},
 		{"report releases no held head", detectByTest("testing/sim", "TestReportedHeadIsNotForwardedAgain"), []edit{
-			{"server/notary/heldheads.go", "held.isReported = true", ""},
+			{"server/notary/heldheads.go", "DeletionCount {\n\t\theld.isReported = true", "DeletionCount {"},
 		}},
 		{"restart ends the dating of deletions", detectByTest("storage/prunelog", "TestVerifyNotarizedLog"), []edit{
 			{restart, "if len(citedLogs) == 0 {", "if len(citedLogs) >= 0 {"},

@@ -96,6 +96,10 @@ func (c *Collector) HandleRelay(sender *identity.Member, request *wire.RelayHead
 func (c *Collector) addHead(head *relayedHead) (isAdded bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.addHeadLocked(head)
+}
+
+func (c *Collector) addHeadLocked(head *relayedHead) (isAdded bool) {
 	if c.open == nil {
 		batch := &headBatch{due: c.config.Runtime.NewSignal(), done: c.config.Runtime.NewSignal()}
 		c.open = batch

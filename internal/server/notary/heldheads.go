@@ -16,6 +16,8 @@ type heldHead struct {
 	signed     proof.SignedHead
 	dueAt      sched.Instant
 	isReported bool
+	// isPostponed is set once a report of fewer deletions has moved dueAt for signed.
+	isPostponed bool
 }
 
 // getHoldDuration exceeds the delay of a member's own report, and leaves half of the time after which a proof is stale.
@@ -37,23 +39,28 @@ func (c *Collector) HandleHold(sender *identity.Member, signed *proof.SignedHead
 		c.held[signed.Member] = held
 		c.config.Runtime.Go(func() { c.forwardWhenDue(held) })
 	}
-	if signed.Head.DeletionCount > held.signed.Head.DeletionCount {
+	if signed.Head != held.signed.Head {
+		if !held.isReported && signed.Head.DeletionCount <= held.signed.Head.DeletionCount { // The member may have lost the log of the held head.
+			c.addHeadLocked(c.newForwardedHead(held.signed))
+			held.isReported = true
+		}
 		if held.isReported {
 			held.dueAt = c.config.Runtime.Now().Add(c.config.getHoldDuration())
 		}
-		held.signed, held.isReported = *signed, false
+		held.signed, held.isReported, held.isPostponed = *signed, false, false
 	}
 	return wire.StatusOK.NewReply()
 }
 
-// releaseHead notes that a notary has accepted reported. Any further deletions of the held head are more recent than that report.
+// releaseHead notes that a notary has accepted reported. Any further deletions of the held head are more recent than that report,
+// unless that is of another chain. Such reports must not postpone the head for ever, because an audit dates a loss by its arrival.
 func (c *Collector) releaseHead(reported proof.SignedHead) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if held := c.held[reported.Member]; held != nil && reported.Head.DeletionCount >= held.signed.Head.DeletionCount {
 		held.isReported = true
-	} else if held != nil {
-		held.dueAt = c.config.Runtime.Now().Add(c.config.getHoldDuration())
+	} else if held != nil && !held.isPostponed {
+		held.dueAt, held.isPostponed = c.config.Runtime.Now().Add(c.config.getHoldDuration()), true
 	}
 }
 
@@ -77,11 +84,15 @@ func (c *Collector) forwardWhenDue(held *heldHead) {
 
 // forwardHead adds signed to the open batch, for every notary.
 func (c *Collector) forwardHead(signed proof.SignedHead) (isAdded bool) {
+	return c.addHead(c.newForwardedHead(signed))
+}
+
+func (c *Collector) newForwardedHead(signed proof.SignedHead) *relayedHead {
 	request := wire.RelayHead{Head: signed}
 	for _, notary := range c.config.listPresentNotaries() {
 		request.Notaries = append(request.Notaries, notary.Certificate.PublicKey)
 	}
-	return c.addHead(&relayedHead{request: &request, done: c.config.Runtime.NewSignal()})
+	return &relayedHead{request: &request, done: c.config.Runtime.NewSignal()}
 }
 
 // Close precedes a clean stop or the end of a leave. It refuses to hold further heads, passes on the unreported ones with the open batch,

@@ -19,6 +19,8 @@ const (
 	flushTimeout = time.Second
 	// maxCollectorCount is the number of collectors that one report tries in turn.
 	maxCollectorCount = 3
+	// maxHoldAttemptCount bounds the requests for one head to members that never hold it, such as those of an earlier release.
+	maxHoldAttemptCount = 3
 )
 
 // Reporter sends each new head of the node's prune log to the notaries. It is safe for concurrent use.
@@ -92,13 +94,24 @@ func (r *Reporter) signHead(head proof.LogHead) proof.SignedHead {
 func (r *Reporter) watchHead() {
 	runtime, log := r.config.Runtime, r.config.PruneLog
 	var retryAt sched.Instant
-	for {
-		log.GetHeadSignal().Wait(sched.Forever)
-		r.reportDue.Notify()
+	for remainingCount := 0; ; {
+		timeout := sched.Forever
+		if remainingCount > 0 {
+			timeout = max(0, retryAt.Sub(runtime.Now()))
+		}
+		if log.GetHeadSignal().Wait(timeout) {
+			r.reportDue.Notify()
+			remainingCount = maxHoldAttemptCount
+		}
+		if runtime.Now() < retryAt {
+			continue
+		}
 		head := log.GetHead()
 		recoveredCount, _ := log.GetRecoveredCount() // The nodes of a mass restart must not all connect to the collectors.
-		if head.DeletionCount > recoveredCount && runtime.Now() >= retryAt && len(r.listLacking(head)) > 0 && !r.requestHold(r.signHead(head)) {
-			retryAt = runtime.Now().Add(r.config.getForwardTimeout())
+		if head.DeletionCount > recoveredCount && len(r.listLacking(head)) > 0 && !r.requestHold(r.signHead(head)) {
+			retryAt, remainingCount = runtime.Now().Add(r.config.getForwardTimeout()), remainingCount-1
+		} else {
+			remainingCount = 0
 		}
 	}
 }

@@ -108,6 +108,28 @@ func TestHeldHeadSurvivesACleanStopOrALeave(t *testing.T) {
 	}
 }
 
+func TestFailedHoldIsRepeated(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "lost requests", guardMemberCount, func(f *guardFixture) {
+		f.dropAllRequests(wire.MethodHoldHead)
+		f.dropAllRequests(wire.MethodRecordHeads)
+		f.startPruning()
+		f.sleep(f.networkFile.DepartureTimeout() / 5) // All batches of the join have ended.
+		f.removeFilters()
+		f.dropAllRequests(wire.MethodRecordHeads)
+		f.sleep(f.networkFile.DepartureTimeout() * 2 / 5)
+		pruners := f.selectMembers(func(m *member) bool { return len(m.confirmedNonces) > 0 })
+		f.require(len(pruners) > 0 && f.checkAccusations().VerifiedGroupCount == 0, "the pruners are %v, expected one whose head no notary has", pruners)
+		for _, m := range pruners {
+			f.stopNode(m, false)
+		}
+		f.removeFilters()
+		f.restartAfter(4*f.networkFile.DepartureTimeout(), pruners...)
+		f.sleep(2 * f.networkFile.DepartureTimeout())
+		f.requireAllGroupsVerified()
+	})
+}
+
 // The dropped requests stand for a crash between the fsync of the outcome and their transmission.
 func TestKnownBugCrashBeforeAHeadIsHeldLeavesGroupsUnverified(t *testing.T) {
 	t.Parallel()
