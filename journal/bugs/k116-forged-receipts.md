@@ -31,6 +31,39 @@ The format only gained fields, and the earlier release verifies the new receipts
 
 **Tests.** `TestCountersignaturesDecideWhetherAReceiptIsNotarized`, `TestNotaryCountersignsOnlyAWriteQuorumOfTheGroup`, `TestReceiptNeedsOneNotaryAndAWriteNone` and `TestReceiptWithoutANotaryIsReportedAsSuch`.
 
+## A departed notary: the attempt, and why no offline verifier excludes it
+
+**The attempt.** A prototype of the verifier required 2 countersignatures. In the simulator, with 15 members, of which 2 notaries and 5 others had left:
+
+| Receipt | Present verifier | Prototype |
+| --- | --- | --- |
+| Forged with the keys of 1 departed notary and 5 departed members | Passes | Fails |
+| Forged with those of 2 departed notaries | Passes | Passes |
+| Honest, by the remaining notary | Passes | Fails |
+
+It was not kept. It turns `TestKnownBugDepartedNotaryForgesAReceipt` green without ending the bug, because every notary leaves in the end. And it refuses honest receipts while one notary runs,
+and earlier ones once 2 of their 3 notaries are revoked, which is the only remedy for the forgery. Requiring all notaries of the network file would end every receipt at the next appointment.
+
+**The argument.** Let an offline verifier be any function of a receipt and the network file. Let the authority be offline, so that the file is the same in these two histories:
+
+1. A record is saved at time *t*. A set *S* of nodes gives it the receipt *R*, and later they all leave.
+2. The record is never stored. The same nodes leave, and then run the same code with their own keys, the record's bytes, a clock set to *t*, and the messages that they had received by *t*.
+
+The second yields *R* too, whatever the format and the number of signers, since *R* is a function of those inputs. `TestSignersKeysReproduceAnHonestReceipt` checks that for the present format, signature by signature.
+So the verifier gives both the same answer: it accepts the forgery, or refuses an honest receipt. It can tell them apart only by a statement that depends on the record, by a key outside *S*.
+That key's holder then belongs to *S*, and the argument repeats, unless it is trusted for good, as only the authority is.
+
+| Further evidence | Why it does not help |
+| --- | --- |
+| The notary's departure, in a newer network file or network log | The forger dates the receipt before it. To refuse all of that notary's receipts is the revocation, which exists. |
+| A recent checkpoint of the other notaries | It does not depend on the record, and old ones are public. It bounds the time only from below. |
+| Keys that evolve and are erased | A dishonest notary keeps the old ones. It would help only against a later theft of its disk. |
+| The receipt's hash in a network log that other notaries witness | Those join *S*, as in the prototype. The logs also expire, and receipts do not. |
+| The authority signs the root of a departing notary's receipts | That works, but needs the authority at each departure, a record of every receipt on the notary, and a Merkle path added to receipts that depositors already hold. |
+| The running network | `fenwick check` shows that the record is stored now, which exposes this forgery. It shows no date: the forger can upload the record today. |
+
+**What changed.** `receipt verify` prints a notice if a record rests on a single notary, with what that cannot show. An honest receipt has all notaries that answered, so the cheapest forgery stands out. That is no fix.
+
 ## Found in the fix
 
 A tester, a model that did not write the code, found that a receipt had only the nearest notary's countersignature: the wait for the others was bounded by the first reply, which can be a local call. One revocation then ended the receipt's notarization. The others now get at least 1 s, unless they have stalled. `TestReceiptNeedsOneNotaryAndAWriteNone` delays two of them.

@@ -37,6 +37,9 @@ func TestReceiptOfPut(t *testing.T) {
 	}
 	must(0, DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: "receipt"}, put))
 	f.expectVerification(t, "receipt", true, fmt.Sprintf("on 5 holders: %s  5 bytes  \"files/a\\nb\"", record.ComputeKey([]byte("first"))))
+	if expected := "only one notary has countersigned"; !strings.Contains(f.stderr.String(), expected) {
+		t.Errorf("the verification printed %q, expected the notice %q", &f.stderr, expected)
+	}
 	f.expectVerification(t, "receipt", true, "0 bytes  files/empty", "files")
 	f.expectVerification(t, "receipt", false, "does not cover", "files", "other")
 

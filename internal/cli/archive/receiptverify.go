@@ -70,6 +70,10 @@ func VerifyReceipt(ctx context.Context, console Console, path string, options Ve
 	case err != nil:
 		return err
 	case verificationErr == nil:
+		if index := slices.IndexFunc(file.Records, func(item receipt.VerifiedRecord) bool { return item.NotaryCount == 1 }); index >= 0 {
+			progress.printMessage("notice: only one notary has countersigned record %s, so its key and those of 5 members could have made the receipt, "+
+				"also after leaving; \"fenwick check\" shows whether a record is stored", file.Records[index].Key)
+		}
 		progress.finish(fmt.Sprintf("the receipt is valid for %d records, verified", len(file.Records)))
 	case options.AllowsUnnotarized:
 		progress.printMessage("%s: %v", path, verificationErr)

@@ -83,6 +83,27 @@ func TestReceiptNeedsOneNotaryAndAWriteNone(t *testing.T) {
 	})
 }
 
+// This is the premise of the argument in journal/bugs/k116-forged-receipts.md: no signature depends on a stored copy, or on the real time.
+func TestSignersKeysReproduceAnHonestReceipt(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		var document receipt.Document
+		f.callInProcess(f.members[5], func() { document = f.members[5].run.node.CollectReceipts([]record.Key{f.saved.Key}) })
+		item, authority := &document.Records[0], f.authority.Public()
+		f.require(len(item.Countersignatures) == notaryCount, "the record is %+v, expected %d countersignatures", item, notaryCount)
+		var signers []identity.PublicKey
+		for _, honest := range item.Signatures {
+			signer := f.selectMembers(func(m *member) bool { return m.certificate.Position == honest.Signer })[0]
+			signers = append(signers, signer.key.Public())
+			f.require(signer.key.Sign(receipt.BuildMessage(authority, item.Key, item.Size, honest.SignedAt)) == honest.Signature, "the signature of %v differs", signer)
+		}
+		for _, honest := range item.Countersignatures {
+			notary, message := f.membersByKey[honest.Notary], receipt.NewClaim(item, signers).BuildMessage(authority, honest.SignedAt, honest.GroupSigners)
+			f.require(notary.key.Sign(message) == honest.Signature, "the countersignature of %v differs", notary)
+		}
+	})
+}
+
 func TestLargeReceiptOutlastsAQueueToTheNotaries(t *testing.T) {
 	t.Parallel()
 	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
