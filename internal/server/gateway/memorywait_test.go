@@ -226,6 +226,7 @@ func TestNewRecordReadsYieldToAWaitingResponse(t *testing.T) {
 func TestRecordReadsKeepAShareBesideWaitingResponses(t *testing.T) {
 	budget, admittedCount := newReadBudget(), 0
 	must(budget.addDownload(httptest.NewRecorder(), priorityAdmitted, 115<<20, budgetBytes))
+	fillMediumShare(budget)
 	budget.addWaitingBytes(10 * largeReadLimitBytes)
 	for must(budget.startDownload(httptest.NewRecorder())).reserve(4<<20) == nil {
 		admittedCount++
@@ -239,15 +240,17 @@ func TestSmallReadsSucceedWhileStartedResponsesFillTheBudget(t *testing.T) {
 	const chunkBytes = 256 << 10
 	node := fakenode.New()
 	g := New(Config{Node: node})
-	must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, budgetBytes-smallReadShareBytes, budgetBytes))
+	must(g.readBudget.addDownload(httptest.NewRecorder(), priorityAdmitted, decodedLimitBytes, budgetBytes))
+	otherClasses := must(g.readBudget.addDownload(nil, priorityAdmitted, budgetBytes-smallReadShareBytes-decodedLimitBytes, budgetBytes))
 	g.readBudget.addWaitingBytes(largeReadLimitBytes)
 	for size, expected := range map[int]int{chunkBytes: 200, chunkBytes + 1: 429} {
 		expectStatus(t, g, newRequest("GET", "/ipfs/"+storeChunk(node, 0, size).Cid.String(), nil), expected)
 		expectStatus(t, g, newRequest("GET", recordPathPrefix+node.Store(generateBytes(size), 7).String(), nil), expected)
 	}
-	waitUntil(t, "the reads have released their shares", func() bool { return getUsedBytes(g) == budgetBytes-smallReadShareBytes })
+	otherClasses.finish()
+	waitUntil(t, "the reads have released their shares", func() bool { return getUsedBytes(g) == decodedLimitBytes })
 	admittedCount := 0
-	for must(g.readBudget.addDownload(nil, priorityRecord, 0, budgetBytes)).reserve(chunkBytes) == nil {
+	for must(g.readBudget.startDownload(httptest.NewRecorder())).reserve(chunkBytes) == nil {
 		admittedCount++
 	}
 	if admittedCount != 64 {
