@@ -256,4 +256,7 @@ Models that did not write the changes judged them.
 | `TestRecoverAfterTheLossOfEveryTable` | **Slightly weaker:** it no longer shows that a revocation ends the wait. Restored as a second case. |
 | `TestKnownBugRepairSpreadsAModifiedNodesRecords` | **Narrower:** no case is a leave with pushes. Restored, and every case now fails above 2 allowances, not 10: a leave spreads 5 to 12. |
 | `TestHalfOfANetworkKeepsVoting` names its halves | As strict, with the half of c80ea2a7 and an expected failure for the one that failed |
-| Four mutations survived, and have other detectors or edits. The rule across a notary's restart is now detected only by `TestVerifyNotarizedLog`. | Not judged |
+| "restart ends the dating of deletions" moved from the simulator to `TestVerifyNotarizedLog` (702b80dc) | **Weaker; restored.** A notary now records its held heads before it stops, so the script no longer needed the rule. Its new case without a held head verifies 0 of 1 deletions under the mutation. Both detectors are kept. |
+| "report omits nearby evictions" also empties the eviction index (38c969ee) | As strict. Reports read only that index, the script is unchanged, and the old edit has a detector of its own. |
+| "cataloged end never advances" and "record after the cataloged end counts as cataloged" (885dd45e) | As strict. The edits and assertions are unchanged. The tests only remove `ends`, which reports the same loss without the catalog, and the case that keeps it remains. |
+| Three tests require the footers an hour later (471e5e66); the pause of the restored founders (938ddc9d) | Stricter; as strict. The first only adds assertions. The second moves a pause from a shared helper to the one caller that needs it. |

@@ -109,7 +109,10 @@ func init() {
 		{"report releases no held head", detectByTest("testing/sim", "TestReportedHeadIsNotForwardedAgain"), []edit{
 			{"server/notary/heldheads.go", "DeletionCount {\n\t\theld.isReported = true", "DeletionCount {"},
 		}},
-		{"restart ends the dating of deletions", detectByTest("storage/prunelog", "TestVerifyNotarizedLog"), []edit{
+		{"restart ends the dating of deletions", detectByTest("testing/sim", "TestRollingRestartOfNotariesKeepsGroupsVerified/without a held head"), []edit{
+			{restart, "if len(citedLogs) == 0 {", "if len(citedLogs) >= 0 {"},
+		}},
+		{"verifier ignores the log before a restart", detectByNotarizedLog(), []edit{
 			{restart, "if len(citedLogs) == 0 {", "if len(citedLogs) >= 0 {"},
 		}},
 		{"notary leaves with its logs", detectByTest("testing/sim", "TestLeavingNotaryHandsItsLogsOver"), []edit{

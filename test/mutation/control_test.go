@@ -33,7 +33,7 @@ var controls = map[string][]edit{
 func TestControls(t *testing.T) {
 	for name, edits := range controls {
 		t.Run(name, func(t *testing.T) {
-			arguments := []string{"build", "-overlay", writeOverlay(t, edits)}
+			arguments := []string{"build", "-overlay", writeOverlay(t, applyEdits(t, edits))}
 			switch {
 			case *controlDirectory != "":
 				arguments = append(arguments, "-o", filepath.Join(*controlDirectory, "fenwick-"+name), "./cmd/fenwick")

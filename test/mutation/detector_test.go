@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -73,15 +72,19 @@ func (d detector) checkTestExists() error {
 	return fmt.Errorf("package %s has no test %s", d.packagePath, functionName)
 }
 
-// detectFailure runs the test with the overlay file at overlayPath, and returns the output that reports the expected failure.
-// The failure counts only if the machine did not cause it, and the same test passes without the overlay.
-func (d detector) detectFailure(t *testing.T, overlayPath, cacheDirectory string) (string, error) {
+// detectFailure runs the test in the mutated binary of build, and returns the output that reports the expected failure.
+// The failure counts only if the machine did not cause it, and the same test passes without the mutation.
+func (d detector) detectFailure(t *testing.T, build buildFunction) (string, error) {
+	mutated, control, err := build(t)
+	if err != nil {
+		return "", err
+	}
 	temporaryDirectory, err := os.MkdirTemp("", "") // The path of t.TempDir is too long for a Unix socket.
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(temporaryDirectory)
-	command := d.buildCommand(t.Context(), cacheDirectory, temporaryDirectory, "-overlay", overlayPath)
+	command := d.buildCommand(t.Context(), mutated, temporaryDirectory)
 	output, err := command.CombinedOutput()
 	failure, cause := d.classifyOutput(output, temporaryDirectory)
 	if cause != nil {
@@ -90,7 +93,7 @@ func (d detector) detectFailure(t *testing.T, overlayPath, cacheDirectory string
 	if seed := d.failurePattern.SubexpIndex("seed"); seed >= 0 {
 		d.flags = append(slices.Clone(d.flags), "-sim.first", d.failurePattern.FindStringSubmatch(failure)[seed], "-sim.count", "1")
 	}
-	command = d.buildCommand(t.Context(), cacheDirectory, temporaryDirectory)
+	command = d.buildCommand(t.Context(), control, temporaryDirectory)
 	runControl, _ := controlRuns.LoadOrStore(command.String(), sync.OnceValue(func() error {
 		if output, err := command.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %v: %w, and printed:\n%s", errControlFailed, command, err, output)
@@ -100,13 +103,13 @@ func (d detector) detectFailure(t *testing.T, overlayPath, cacheDirectory string
 	return failure, runControl.(func() error)()
 }
 
-func (d detector) buildCommand(ctx context.Context, cacheDirectory, temporaryDirectory string, buildFlags ...string) *exec.Cmd {
+func (d detector) buildCommand(ctx context.Context, binary testBinary, temporaryDirectory string) *exec.Cmd {
 	runPattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(d.testName), "/", "$/^") + "$"
-	testFlags := []string{"-vet=off", "-count=1", "-failfast", "-run", runPattern, "./" + path.Join("internal", d.packagePath)}
-	command := exec.CommandContext(ctx, "go", slices.Concat([]string{"test"}, buildFlags, testFlags, d.flags)...)
-	command.Dir = moduleRoot
+	testFlags := []string{"-test.paniconexit0", "-test.timeout=10m", "-test.failfast", "-test.run", runPattern}
+	command := exec.CommandContext(ctx, binary.path, slices.Concat(testFlags, d.flags)...)
+	command.Dir = filepath.Join(moduleRoot, "internal", d.packagePath)
 	command.Env = append(command.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxProcessorCount)), "GOGC=400",
-		"GOCACHE="+cacheDirectory, "TMPDIR="+temporaryDirectory)
+		"TMPDIR="+temporaryDirectory, fmt.Sprintf("%s=%d", switchVariable, binary.switchIndex))
 	return command
 }
 
@@ -120,8 +123,6 @@ func (d detector) classifyOutput(output []byte, temporaryDirectory string) (stri
 		return "", errResourceExhausted
 	case failure != nil:
 		return string(failure), nil
-	case bytes.Contains(output, []byte("[build failed]")) || bytes.Contains(output, []byte("[setup failed]")):
-		return "", errBuildFailed
 	}
 	return "", errSurvived
 }
@@ -130,23 +131,31 @@ func TestDetectorRequiresTestFailure(t *testing.T) {
 	if !*shouldMutate {
 		t.Skip("-mutate is not set")
 	}
-	cacheDirectory := newBuildCachePool(t).acquireCache(t)
+	builder := newBinaryBuilder(t)
+	defer builder.compileSwitches(t)
 	passingDetector := detectByTest("testing/memfs", "TestCrashDropsOnlyUnsyncedChanges")
 	failingDetector := passingDetector
 	failingDetector.flags, failingDetector.failurePattern = []string{"-undefined"}, regexp.MustCompile("flag provided but not defined")
+	const constant, statement = "const sectorSize = 512", "if !keep() {" // Only the statement can be behind a switch.
 	for _, testCase := range []struct {
-		detector    detector
-		replacement string
-		expected    error
+		detector              detector
+		original, replacement string
+		expected              error
 	}{
-		{passingDetector, "const sectorSize = undefined", errBuildFailed},
-		{passingDetector, "const sectorSize = 1 << 9", errSurvived},
-		{failingDetector, "const sectorSize = 1 << 9", errControlFailed},
+		{passingDetector, constant, "const sectorSize = undefined", errBuildFailed},
+		{passingDetector, constant, "const sectorSize = 1 << 9", errSurvived},
+		{failingDetector, constant, "const sectorSize = 1 << 9", errControlFailed},
+		{passingDetector, statement, "if keep() == false {", errSurvived},
+		{passingDetector, statement, "if true {", nil},
+		{failingDetector, statement, "if true {", errControlFailed},
 	} {
-		overlayPath := writeOverlay(t, []edit{{"testing/memfs/file.go", "const sectorSize = 512", testCase.replacement}})
-		if _, err := testCase.detector.detectFailure(t, overlayPath, cacheDirectory); !errors.Is(err, testCase.expected) {
-			t.Errorf("detectFailure with %q = %v, expected %v", testCase.replacement, err, testCase.expected)
-		}
+		t.Run(testCase.replacement, func(t *testing.T) {
+			build := builder.addMutation(t, testCase.detector.packagePath, applyEdits(t, []edit{{"testing/memfs/file.go", testCase.original, testCase.replacement}}))
+			t.Parallel()
+			if _, err := testCase.detector.detectFailure(t, build); !errors.Is(err, testCase.expected) {
+				t.Errorf("detectFailure = %v, expected %v", err, testCase.expected)
+			}
+		})
 	}
 }
 

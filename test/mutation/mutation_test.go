@@ -9,9 +9,7 @@
 package mutation
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -41,53 +39,52 @@ func registerMutations(area string, added []mutation) {
 }
 
 func TestMutations(t *testing.T) {
-	var caches *buildCachePool
+	var builder *binaryBuilder
 	if *shouldMutate {
-		caches = newBuildCachePool(t)
+		builder = newBinaryBuilder(t)
+		defer builder.compileSwitches(t) // Each selected subtest has then reached t.Parallel, and none has continued.
 	}
 	for _, next := range mutations {
 		t.Run(next.name, func(t *testing.T) {
+			mutatedFiles := applyEdits(t, next.edits)
+			var build buildFunction
+			if *shouldMutate {
+				build = builder.addMutation(t, next.detector.packagePath, mutatedFiles)
+			}
 			t.Parallel()
-			overlayPath := writeOverlay(t, next.edits)
-			if err := next.detector.checkTestExists(); err != nil {
-				t.Fatal(err)
+			requireSuccess(t, next.detector.checkTestExists())
+			if *shouldMutate {
+				failure, err := next.detector.detectFailure(t, build)
+				requireSuccess(t, err)
+				t.Log(failure)
 			}
-			if !*shouldMutate {
-				return
-			}
-			failure, err := next.detector.detectFailure(t, overlayPath, caches.acquireCache(t))
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Log(failure)
 		})
 	}
 }
 
-// writeOverlay writes the edited files to a temporary directory, and returns the path of their overlay file.
-func writeOverlay(t *testing.T, edits []edit) string {
+// applyEdits maps the absolute path of each edited file to its new content.
+func applyEdits(t *testing.T, edits []edit) map[string]string {
 	t.Helper()
-	directory, replacements := t.TempDir(), map[string]string{}
+	files := map[string]string{}
 	for _, next := range edits {
-		originalPath, err := filepath.Abs(filepath.Join(moduleRoot, "internal", next.file))
-		requireSuccess(t, err)
-		inputPath := originalPath
-		if editedPath, isEdited := replacements[originalPath]; isEdited {
-			inputPath = editedPath
+		path := getSourcePath(t, next.file)
+		if _, isEdited := files[path]; !isEdited {
+			files[path] = readSource(t, path)
 		}
-		content, err := os.ReadFile(inputPath)
-		requireSuccess(t, err)
-		if count := strings.Count(string(content), next.original); count != 1 {
+		if count := strings.Count(files[path], next.original); count != 1 {
 			t.Fatalf("the mutation no longer applies: %s has %d occurrences of %q, expected 1", next.file, count, next.original)
 		}
-		replacements[originalPath] = filepath.Join(directory, strings.ReplaceAll(next.file, "/", "_"))
-		requireSuccess(t, os.WriteFile(replacements[originalPath], []byte(strings.Replace(string(content), next.original, next.replacement, 1)), 0o600))
+		files[path] = strings.Replace(files[path], next.original, next.replacement, 1)
 	}
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	return files
+}
+
+// getSourcePath returns the absolute path of file, which is relative to internal/.
+func getSourcePath(t *testing.T, file string) string {
+	t.Helper()
+	path, err := filepath.Abs(filepath.Join(moduleRoot, "internal", file))
 	requireSuccess(t, err)
-	overlayPath := filepath.Join(directory, "overlay.json")
-	requireSuccess(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
+	return path
 }
 
 func requireSuccess(t *testing.T, err error) {

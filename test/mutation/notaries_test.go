@@ -1,8 +1,15 @@
 package mutation
 
+// detectByNotarizedLog omits the runs of the Python verifier, which no mutation changes, and which take nearly all of the test's time.
+func detectByNotarizedLog() detector {
+	byAudit := detectByTest("storage/prunelog", "TestVerifyNotarizedLog")
+	byAudit.flags = []string{"-test.skip", "//^second_verifier$"}
+	return byAudit
+}
+
 func init() {
 	const groups, parse, withheld = "storage/networklog/groups.go", "storage/networklog/parse.go", "storage/prunelog/withheld.go"
-	byAudit := detectByTest("storage/prunelog", "TestVerifyNotarizedLog")
+	byAudit := detectByNotarizedLog()
 	byRecorder := detectByTest("server/notary", "TestNotaryAcceptsOnlyGenuineRecentHeads")
 	registerMutations("notaries", []mutation{
 		{"stale checkpoint is verified", byAudit, []edit{{groups, "l.checkpoints[oldestIndex+1].Time < earliestTime", "false"}}},

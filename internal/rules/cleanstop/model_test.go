@@ -2,8 +2,10 @@ package cleanstop
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"flag"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -102,16 +104,44 @@ func (m *model) clone() *model {
 	return &cloned
 }
 
-// describeState is equal only for models that give the same testimonies and confirmations.
-func (m *model) describeState() string {
-	description := fmt.Sprint(m.panel, m.votes)
-	for _, member := range m.members {
-		description += fmt.Sprint(member.disk.seal, member.backup.seal, member.tracker.claim)
-		member.disk.seal, member.backup.seal, member.tracker.claim = nil, nil, nil
-		member.tracker.leasedRoundCount = min(member.tracker.leasedRoundCount, 1)
-		description += fmt.Sprint(member)
+// digestState is equal only for models that give the same testimonies and confirmations.
+func (m *model) digestState() [sha256.Size]byte {
+	state := *m
+	state.lastProcessID = 0
+	for index := range state.members {
+		tracker := &state.members[index].tracker
+		tracker.leasedRoundCount = min(tracker.leasedRoundCount, 1)
 	}
-	return description
+	return sha256.Sum256(appendValue(make([]byte, 0, 4096), reflect.ValueOf(&state).Elem()))
+}
+
+// appendValue appends an encoding of every field of value, which must be addressable. fmt would take nine tenths of the search.
+func appendValue(encoded []byte, value reflect.Value) []byte {
+	switch value.Kind() {
+	case reflect.Bool, reflect.Pointer, reflect.String: // The only string is violation, which ends the search.
+		if value.IsZero() {
+			return append(encoded, 0)
+		}
+		if encoded = append(encoded, 1); value.Kind() == reflect.Pointer {
+			encoded = appendValue(encoded, value.Elem())
+		}
+	case reflect.Struct:
+		for index := range value.NumField() {
+			encoded = appendValue(encoded, value.Field(index))
+		}
+	case reflect.Array, reflect.Slice:
+		if encoded = binary.AppendUvarint(encoded, uint64(value.Len())); value.Type().Elem().Kind() == reflect.Uint8 {
+			return append(encoded, value.Bytes()...)
+		}
+		for index := range value.Len() {
+			encoded = appendValue(encoded, value.Index(index))
+		}
+	case reflect.Int:
+		encoded = binary.AppendVarint(encoded, value.Int())
+	default:
+		encoded = binary.AppendUvarint(encoded, value.Uint())
+	}
+	return encoded
 }
 
 func (m *model) stopCleanly(index int) {
@@ -282,7 +312,7 @@ func searchHistories(t *testing.T, actions []modelAction, depth int) int {
 	restartCleanly(subjectIndex)(restarted)
 	restartCleanly(faultyIndex)(restarted)
 	frontier := []searchNode{{model: newModel()}, {restarted, []string{"stop, back up and start the subject and 1"}}}
-	isVisited := map[string]bool{}
+	isVisited := map[[sha256.Size]byte]bool{}
 	for range depth {
 		var successors []searchNode
 		for _, node := range frontier {
@@ -291,7 +321,7 @@ func searchHistories(t *testing.T, actions []modelAction, depth int) int {
 				if action.apply(next.model); next.violation != "" {
 					t.Fatalf("%s, after %q", next.violation, next.history)
 				}
-				if state := next.describeState(); !isVisited[state] {
+				if state := next.digestState(); !isVisited[state] {
 					isVisited[state], successors = true, append(successors, next)
 				}
 			}

@@ -57,6 +57,7 @@ func TestHasLostEntries(t *testing.T) {
 }
 
 func TestLossIsReportedUntilAcknowledged(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		age    time.Duration
 		damage func(f *fixture, segmentName string)
@@ -213,6 +214,7 @@ func TestUpgradeSurvivesCrashAtEveryOperation(t *testing.T) {
 }
 
 func TestCatalogOfManySegmentsCostsFewWrites(t *testing.T) {
+	t.Parallel()
 	const segmentCount = 20_000
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := f.loadVersion1()

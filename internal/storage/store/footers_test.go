@@ -21,6 +21,7 @@ func runWithFooterCache(t *testing.T, body func(*fixture, []record.Record)) {
 }
 
 func TestDamagedFooterCacheLosesNothing(t *testing.T) {
+	t.Parallel()
 	runWithFooterCache(t, func(f *fixture, records []record.Record) {
 		for offset := int64(0); offset < 700; offset += 3 {
 			f.flipByte(footerCacheName, offset)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestIndexMatchesMap(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	drawKey := func() record.Key { // Many keys share their first 8 bytes.
 		return record.Key{0: byte(random.IntN(8)), 20: byte(random.IntN(32)), 31: byte(random.IntN(32))}

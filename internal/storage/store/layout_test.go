@@ -37,6 +37,7 @@ func checkSequential(t *testing.T, phase string, result phaseResult) {
 }
 
 func TestUploadsAndHandOffBecomeSequential(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		storeBytes int64
 		ringCount  int
@@ -145,6 +146,7 @@ func TestReorderingWaitsForProofsButNotForEver(t *testing.T) {
 }
 
 func TestFullStoreMigratesAcrossPowerLosses(t *testing.T) {
+	t.Parallel()
 	for _, canPunchHoles := range []bool{true, false} {
 		runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
 			records := f.loadVersion1()

@@ -85,12 +85,14 @@ type model struct {
 }
 
 func TestModel(t *testing.T) {
+	t.Parallel()
 	for offset := range uint64(*seedCount) {
 		runModel(t, *firstSeed+offset, false)
 	}
 }
 
 func TestModelWithDroppedFooters(t *testing.T) {
+	t.Parallel()
 	for offset := range uint64(*seedCount+3) / 4 {
 		runModel(t, *firstSeed+offset, true)
 	}

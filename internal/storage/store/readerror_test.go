@@ -136,6 +136,7 @@ func TestVerifyBatchFindsWrongHashBehindValidChecksum(t *testing.T) {
 }
 
 func TestStoreOpensWhileAnotherProgramChangesAFile(t *testing.T) {
+	t.Parallel()
 	for changeName, change := range map[string]func(*memfs.FS, string){
 		"unlink":   func(fs *memfs.FS, name string) { fs.LoseFile(name) },
 		"truncate": func(fs *memfs.FS, name string) { fs.LoseTail(name, 0) },

@@ -14,6 +14,7 @@ import (
 )
 
 func TestDamagedByteLosesOnlyItsRecord(t *testing.T) {
+	t.Parallel()
 	const recordCount, recordSize = 2*footerItemsPerBlock + 1, 20
 	const dataEnd = recordCount * (entryHeaderSize + recordSize)
 	for _, isSealed := range []bool{false, true} {
@@ -129,6 +130,7 @@ func TestSealedSegmentOpensWithoutScan(t *testing.T) {
 // TestRemovalSurvivesCrashAtEverySync stops a removal, and the compaction and checkpoint that follow it, before each
 // fsync. After a kill, what recovery found must survive a power loss. After a power loss, a commit must hold.
 func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 3*minCheckpointBytes/tombstoneSize, 8)
 		f.putEach(records)

@@ -77,6 +77,7 @@ func (f *fixture) putUnsorted(records []record.Record) []record.Record {
 func (f *fixture) fillFilesystem() { f.fs.SetLimit(f.fs.GetAllocatedBytes()) }
 
 func TestFullStoreFreesTheSpaceOfScatteredRecords(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct{ beforeAudits, beforeCommit func(*fixture) }{
 		"filesystem": {(*fixture).fillFilesystem, func(*fixture) {}},
 		"quota": {func(f *fixture) {
@@ -157,6 +158,7 @@ func TestRemovalLeavesRoomForACompaction(t *testing.T) {
 }
 
 func TestShortSpaceGoesToOneSegment(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: 1 << 20}, fullCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 40_000, 200)
 		sorted := f.putUnsorted(records)
@@ -177,6 +179,7 @@ func TestShortSpaceGoesToOneSegment(t *testing.T) {
 
 // Each round of removals and compaction must return more than its log entries, tombstones and padding take.
 func TestPruningOfTinyRecordsGainsSpace(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 120_000, 100))
 		f.fillFilesystem()
@@ -189,6 +192,7 @@ func TestPruningOfTinyRecordsGainsSpace(t *testing.T) {
 
 // No segment reaches the usual threshold of a compaction, and the removals cost more than the ballast.
 func TestThinSurplusIsPrunedOnAFullFilesystem(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 200_000, 100))
 		f.fillFilesystem()
@@ -201,6 +205,7 @@ func TestThinSurplusIsPrunedOnAFullFilesystem(t *testing.T) {
 }
 
 func TestStateRegainsItsReserveAfterRemovals(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 40_000, 1000))
 		f.fillFilesystem()

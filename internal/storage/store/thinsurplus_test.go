@@ -9,6 +9,7 @@ import (
 
 // A small store stands for a large one, whose earlier removals of the same share have used the reserve.
 func TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it runs one task at a time, and takes a minute under the race detector")
 	}
@@ -48,6 +49,7 @@ func (f *fixture) countFooters() (count int) {
 }
 
 func TestDroppedFootersReturnOnlyWithSpace(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: 1 << 20}, fullCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 30_000, 100)
 		f.putUnsorted(records)

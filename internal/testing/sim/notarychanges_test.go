@@ -169,15 +169,19 @@ func TestReportedHeadIsNotForwardedAgain(t *testing.T) {
 
 func TestRollingRestartOfNotariesKeepsGroupsVerified(t *testing.T) {
 	t.Parallel()
-	runGuardTest(t, "before the head", guardMemberCount, func(f *guardFixture) {
-		f.startPruning()
-		for _, notary := range f.members[:notaryCount] {
-			f.stopCleanly(notary)
-			f.startNode(notary)
-			f.sleep(300 * time.Millisecond)
-		}
-		f.requireAllGroupsVerified()
-	})
+	// A notary that holds the head records it before it stops. Otherwise only its next log has the head.
+	for name, prepare := range map[string]func(*guardFixture){"before the head": func(*guardFixture) {}, "without a held head": (*guardFixture).dropHoldRequests} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			prepare(f)
+			f.startPruning()
+			for _, notary := range f.members[:notaryCount] {
+				f.stopCleanly(notary)
+				f.startNode(notary)
+				f.sleep(300 * time.Millisecond)
+			}
+			f.requireAllGroupsVerified()
+		})
+	}
 }
 
 // evictDuringNotaryOutage stops a notary, and evicts a member. listStates returns that member's states in the notary's later logs,
