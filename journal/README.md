@@ -187,6 +187,8 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [The final check](decisions/final-check.md)
 - [An independent check of checkpoints, revocation, recovery and store format 4](decisions/safety-rule-check.md)
 - [Whether changed fault tests stayed as strict](decisions/changed-tests.md)
+- [How the unlisted defects of aa26e3ce ended](decisions/open-items.md)
+- [Where the time of CI goes](decisions/ci-time.md)
 - [Reviews of changed code, and the tests that cover it](decisions/code-reviews.md)
 - [Splitting the large services by job](decisions/service-split.md)
 - [Using the product from its docs alone](decisions/usage-checks.md)
@@ -351,7 +353,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Homes keep relays that accept no new connections](bugs/homes-keep-undialable-relays.md)
 - [K104: a home returned to two undialable relays every 31 s](bugs/reservations-in-lockstep.md)
 - [Hung disks in one group refused uploads to all groups](bugs/hung-disks-block-other-groups.md)
-- [Open: hung disks in one group make a gateway refuse uploads to others](bugs/hung-group-refuses-other-uploads.md)
+- [Hung disks in one group made a gateway refuse uploads to others](bugs/hung-group-refuses-other-uploads.md)
 - [An incomplete copy of a segment became a tombstone](bugs/incomplete-copy-tombstoned.md)
 - [A second interruption after an unresolved eviction stopped writes until the repair ended](bugs/interrupted-repair-stops-writes.md)
 - [A home with an IPv6 relay had no priority for a slot with IPv4](bugs/ipv6-relay-forfeits-priority.md)

@@ -15,7 +15,7 @@ A peer's flow is now marked as such.
 
 **Many hosts.** After that fix, 65 addresses could still hold all sockets, because a socket is admitted before its key is known. Now a new socket replaces one that no member has authenticated, from the address with the most.
 Only an address with fewer of them can do so, and a lone handshake has 2 s, so a burst of members does not end its own handshakes. Each accept at the limit costs a scan of the sockets.
-About 2,000 addresses that each open a socket every 2 s can still keep peers out for as long as they go on.
+About 2,000 addresses that each open a socket every 2 s can still keep peers out for as long as they go on, which `TestKnownBugFloodOfHandshakesKeepsPeersOut` shows.
 `TestManyHostsCannotUseAllInboundSockets` and `TestSocketsOfOutsidersGiveWayToMembers` show the fix.
 
 **The periodic check.** A holder that asked nobody left its follower without a write whose hint was lost. Each node now asks the next 2 complete members, at twice the queries for a changed cell, and still none for an idle one.

@@ -14,6 +14,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // The test only calls the resource manager. It opens no socket to these addresses.
@@ -72,4 +73,20 @@ func TestSocketsOfOutsidersGiveWayToMembers(t *testing.T) {
 	if !member.IsConnected(server.publicKey) {
 		t.Error("the member is disconnected, expected it to keep its socket")
 	}
+}
+
+// The test only calls the socket counter. It opens no socket to these addresses.
+func TestKnownBugFloodOfHandshakesKeepsPeersOut(t *testing.T) {
+	sockets := &startNode(t, 1, Config{}).resources.sockets
+	reserveSocket := func(index int64, now instant) error {
+		_, err := sockets.reserveSocket(findSource(multiaddr.StringCast(fmt.Sprintf("/ip4/198.18.%d.%d/tcp/1", index/256, index%256))), now)
+		return err
+	}
+	now := readClock()
+	for index := range sockets.limit {
+		expectError(t, reserveSocket(index, now), nil)
+	}
+	symptom := reserveSocket(sockets.limit, now+firstUseTimeout/2)
+	expectError(t, reserveSocket(sockets.limit+1, now+2*firstUseTimeout), nil)
+	knownbug.Expect(t, "k76-outsiders-and-limits", symptom)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // delaySyncs adds the result of getDelay to each fsync of members.
@@ -106,4 +108,38 @@ func TestNewcomerSendsHeartbeatsWhileItSavesItsFirstTable(t *testing.T) {
 		}
 		s.delaySyncs(s.members, func() time.Duration { return 0 })
 	})
+}
+
+// measureEvictionOfAHungDisk returns how long the eviction of a member takes whose disk hangs just after each fsync of all has taken syncDelay.
+func measureEvictionOfAHungDisk(t *testing.T, syncDelay time.Duration) (evictionDelay time.Duration) {
+	const slowDuration, hangDuration = 30 * time.Second, 6 * time.Minute
+	result := runScript(1, Options{}, func(s *simulation) {
+		s.startRingNetwork(1, 12, 2*time.Minute)
+		s.writeRandomRecords(20, 100)
+		hung, observer := s.members[1], s.members[0]
+		isEvicted := func() bool { return observer.run.node.GetStatus().ActiveMemberCount < len(s.members) }
+		s.delaySyncs(s.members, func() time.Duration { return syncDelay })
+		s.applyOpenLoopLoad(slowDuration, func() bool { return false })
+		s.delaySyncs(s.members, func() time.Duration { return 0 })
+		hungAt := s.scheduler.Now()
+		hung.disk.hungUntil = hungAt + hangDuration
+		if s.applyOpenLoopLoad(hangDuration, isEvicted); !isEvicted() {
+			s.fail(checkScript, "a member is active although its disk has hung for %v", hangDuration)
+		}
+		evictionDelay = s.scheduler.Now() - hungAt
+		s.sleep(hangDuration - evictionDelay)
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	return evictionDelay
+}
+
+func TestKnownBugSlowDisksDelayTheEvictionOfAHungOne(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if promptDelay, lateDelay := measureEvictionOfAHungDisk(t, 0), measureEvictionOfAHungDisk(t, 15*time.Second); lateDelay > 2*promptDelay {
+		symptom = fmt.Errorf("the eviction took %v after slow fsyncs, and %v without them", lateDelay, promptDelay)
+	}
+	knownbug.Expect(t, "starved-disk-ends-leases", symptom)
 }
