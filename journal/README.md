@@ -413,6 +413,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [The documented rclone command left out names that differ only in Unicode normalization](bugs/rclone-omits-unicode-duplicates.md)
 - [An interrupted rerun of rclone deleted complete local files](bugs/rclone-rerun-deletes-copies.md)
 - [A second rerun of rclone overwrote its backups](bugs/rclone-rerun-overwrites-backups.md)
+- [rclone exited 0 with files missing behind a tunnel](bugs/rclone-omits-files-behind-a-tunnel.md)
 - [The documented rclone command exited 0 with empty files](bugs/rclone-writes-empty-files.md)
 - [A read did not ask the former holders behind the nearby members](bugs/read-misses-distant-holders.md)
 - [Reads without a part got 503 on a full downlink](bugs/reads-without-parts-reported-as-unavailable.md)

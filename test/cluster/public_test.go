@@ -6,9 +6,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -31,13 +33,18 @@ func checkStatus(t *testing.T, url string, expected int) error {
 
 // startNginx returns the URL of an nginx with default settings in front of gateway.
 func startNginx(t *testing.T, gateway string) string {
+	return startNginxWithLocation(t, fmt.Sprintf("location /archive/ { proxy_pass %s/; }", gateway))
+}
+
+// startNginxWithLocation returns the URL of /archive, for which location is the configuration.
+func startNginxWithLocation(t *testing.T, location string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	requireNoError(t, listener.Close())
 	directory, address := t.TempDir(), listener.Addr().String()
 	config := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 		http { access_log off; client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
-			server { listen %s; location /archive/ { proxy_pass %s/; } } }`, address, gateway)
+			server { listen %s; %s } }`, address, location)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
 	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
 	command.Stderr = t.Output()
@@ -46,6 +53,35 @@ func startNginx(t *testing.T, gateway string) string {
 	url := "http://" + address + "/archive"
 	waitUntil(t, func() error { return checkStatus(t, url+"/healthz", http.StatusOK) })
 	return url
+}
+
+// A tunnel between the proxy and the gateway turns the reset of an aborted response into an ordinary close.
+func TestDocumentedProxyReportsATruncatedResponse(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+	tunnel := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, _ = io.WriteString(w, "prefix"); r.URL.Path == "/index" {
+			w.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer tunnel.Close()
+	guide, err := os.ReadFile("../../docs/public-gateway.md")
+	requireNoError(t, err)
+	location := regexp.MustCompile("(?s)```nginx\n(.*?)```").FindStringSubmatch(string(guide))[1]
+	url := startNginxWithLocation(t, strings.Replace(location, "http://127.0.0.1:7480", tunnel.URL, 1))
+	request, err := http.NewRequestWithContext(createContext(t), http.MethodGet, url+"/index", nil)
+	requireNoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	if err == nil {
+		defer response.Body.Close()
+		_, err = io.ReadAll(response.Body)
+	}
+	if err == nil {
+		t.Errorf("a truncated response passed as complete, with status %d", response.StatusCode)
+	}
 }
 
 func TestPublicGateway(t *testing.T) {
