@@ -66,3 +66,13 @@
 - **Cost.** A notary without those tables attests nothing. If only 1 or 2 panel members answered, it needs all of theirs, or their eviction.
 - **Limit.** An eviction that none of those members has yet received still precedes the notary's active entry. The notary then records it like any later one, unless it stops first.
 - **Tests.** The cases "no tables" and "retirement during the outage" of `TestReturningNotaryLogsNoEvictedMemberAsActive`, which both failed before, and `TestOneMemberCannotSilenceANotary`.
+
+## A member that was lost in a recovery counted as a leaver
+
+- **Found by** a model that did not write the code, on real processes.
+- **Symptom.** After the documented recovery with one silent member, every fetch into an earlier directory reported that member's log as discarded.
+- **Cause.** The new generation has no record of it, so no notary logs an eviction. One that kept running logged a departure without a cause.
+- **Fix.** The fetch gives only a notice if the node's marker is of an earlier generation, and its last entry in any log has it joining or active. A notary starts a new log at a recovery.
+- **Rejected.** To log the dropped members as evicted lets a notary with an old table outrank another's record of a leave.
+- **Limits.** A leave that no given log has recorded, whose kept copies are lost too, now also gets that notice; `verify` still counts its recorded deletions as lost. A member that was leaving when it fell silent, or that a running notary of aa26e3ce saw dropped, still fails the fetch, which says that it cannot tell.
+- **Tests.** `TestMemberLostInARecoveryIsNoLostLeave` and `TestNotaryLogsNoDepartureOfAMemberLostInARecovery`, which both failed before.

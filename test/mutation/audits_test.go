@@ -100,6 +100,12 @@ func init() {
 		{"new chain postpones a lost head", detectByTest("server/notary", "TestReportsOfANewChainPostponeALostHeadOnce"), []edit{
 			{"server/notary/heldheads.go", " && !held.isPostponed", ""},
 		}},
+		{"recovery excuses a leaver", detectByTest("cli/logaudit", "TestMemberLostInARecoveryIsNoLostLeave"), []edit{
+			{"cli/logaudit/fetchall.go", "latest.IsLastCounted() && ", ""},
+		}},
+		{"log outlasts a recovery", detectByTest("testing/sim", "TestNotaryLogsNoDepartureOfAMemberLostInARecovery"), []edit{
+			{"server/notary/recorder.go", " || r.current.generation != generation", ""},
+		}},
 		{"clean stop drops the held heads", detectByTest("testing/sim", "TestHeldHeadSurvivesACleanStopOrALeave/restart of notaries"), []edit{
 			{"server/node/stop.go", "n.notary.Collector.Close()", ""},
 		}},

@@ -60,3 +60,28 @@ func TestReturnOfARetiredNodeOutdatesItsMarker(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberLostInARecoveryIsNoLostLeave(t *testing.T) {
+	const absent, active, leaving = networklog.StateAbsent, networklog.StateActive, networklog.StateLeaving
+	recovered := identity.Generation(1).GetFounderIncarnation()
+	for name, testCase := range map[string]struct {
+		states                               []networklog.State
+		markerIncarnation, notaryIncarnation uint64
+		expectedErr                          error
+	}{
+		"silent in the recovery":       {[]networklog.State{active}, 0, recovered, nil},
+		"no recovery":                  {[]networklog.State{active}, 0, 1, errNoLastLeave},
+		"member of the new generation": {[]networklog.State{active}, recovered, recovered, errNoLastLeave},
+		"leaving before the recovery":  {[]networklog.State{active, leaving}, 0, recovered, errNoLastLeave},
+		"departure without a cause":    {[]networklog.State{active, absent}, 0, recovered, errNoLastLeave},
+	} {
+		directory, network := t.TempDir(), newChangingNetwork(testCase.states)
+		network.members[0].Incarnation = testCase.notaryIncarnation
+		writeFile(t, filepath.Join(directory, marker{markerPending, silentPruner.Position, testCase.markerIncarnation}.formatName()), nil)
+		for range 2 {
+			if census, reported := network.fetchInto(t, directory); !errors.Is(reported, testCase.expectedErr) || (len(census.Outdated) == 1) != (reported == nil) {
+				t.Errorf("%s: the fetch returned %+v and reported %v, expected %v or else a notice", name, census, reported, testCase.expectedErr)
+			}
+		}
+	}
+}

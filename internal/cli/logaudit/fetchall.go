@@ -15,8 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
 )
 
@@ -120,6 +122,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		}
 	}
 	slices.SortFunc(positions, placement.Position.Compare)
+	generation := findGeneration(members)
 	var retired []placement.Position // protected by mutex
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
@@ -139,7 +142,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		group.Go(func() error {
 			remote := &assembledLog{gateway: gateway, mirror: m, node: node, maxIncarnation: math.MaxUint64}
 			next, err := m.fetchNode(ctx, remote)
-			if errors.Is(err, errNoLastLeave) && !node.isListed && readObservations().latest[position].IsEviction {
+			if errors.Is(err, errNoLastLeave) && !node.isListed && isExcludedByLogs(readObservations().latest[position], earlier, generation) {
 				remote.node.hasLeft, remote.node.marker.kind = false, markerExcluded
 				next, err = m.fetchNode(ctx, &assembledLog{gateway: gateway, mirror: m, node: remote.node, maxIncarnation: math.MaxUint64})
 				mutex.Lock()
@@ -160,6 +163,26 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	}
 	census.Outdated = slices.SortedFunc(slices.Values(append(census.Outdated, retired...)), placement.Position.Compare)
 	return census, m.saveRunningNotaries(notaries)
+}
+
+// findGeneration returns the lowest generation of the present ones of members, or 0.
+func findGeneration(members []*listedMember) identity.Generation {
+	var incarnations []uint64
+	for _, member := range members {
+		if isPresent(member.Member) {
+			incarnations = append(incarnations, member.Incarnation)
+		}
+	}
+	if len(incarnations) == 0 {
+		return 0
+	}
+	return identity.ExtractGeneration(slices.Min(incarnations))
+}
+
+// isExcludedByLogs reports whether an unlisted node with the marker earlier has departed without a leave, in a network of generation.
+// A recovery drops the records of the silent members, so no notary records their evictions.
+func isExcludedByLogs(latest networklog.Observation, earlier marker, generation identity.Generation) bool {
+	return latest.IsEviction || latest.IsLastCounted() && identity.ExtractGeneration(earlier.incarnation) < generation
 }
 
 // auditedNode is a node whose log is in the mirror or on a member.

@@ -168,7 +168,7 @@ type memberObservations struct {
 // hasReturned reports whether the member at position has been joining or active since its last observation of an earlier fetch.
 func (o memberObservations) hasReturned(position placement.Position) bool {
 	earlier, wasObserved := o.earlier[position]
-	return wasObserved && o.latest[position].CountedAt.After(earlier.Date)
+	return wasObserved && !earlier.Date.IsZero() && o.latest[position].CountedAt.After(earlier.Date)
 }
 
 func (m *Mirror) readObservations() (memberObservations, error) {

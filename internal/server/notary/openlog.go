@@ -27,6 +27,8 @@ type openLog struct {
 	checkpointTime, changeTime time.Duration
 	// members has the table as last recorded, in ascending order of position.
 	members []*identity.Member
+	// generation is that of members. A recovery ends the log, because the removal of a silent member would pass for a leave.
+	generation identity.Generation
 	// isEnding makes a checkpoint due, which shows until when the notary has observed the table.
 	isEnding bool
 }

@@ -210,6 +210,16 @@ func mayStartLog(localState *membership.LocalState, now sched.Instant, timeout t
 	return localState.IsTableCurrent || localState.HasMostTables() && now.Sub(localState.LeasedAt) >= timeout
 }
 
+// findGeneration returns the highest generation of the records of notary in table.
+func findGeneration(table []*identity.Member, notary identity.PublicKey) (generation identity.Generation) {
+	for _, member := range table {
+		if member.Certificate.PublicKey == notary {
+			generation = max(generation, identity.ExtractGeneration(member.Incarnation))
+		}
+	}
+	return generation
+}
+
 // updateLog writes a checkpoint if the node may attest and one is due. The caller holds writeLock.
 func (r *Recorder) updateLog() (mayAttest bool) {
 	now, tolerance, localState := r.config.Runtime.Now(), r.config.Network.DepartureTimeout(), r.config.Membership.GetLocalState()
@@ -221,7 +231,9 @@ func (r *Recorder) updateLog() (mayAttest bool) {
 		return true
 	}
 	var spaceErr error
-	if r.current == nil || !r.current.canContinue(now, tolerance) {
+	table := r.listMembers()
+	generation := findGeneration(table, r.store.Notary)
+	if r.current == nil || !r.current.canContinue(now, tolerance) || r.current.generation != generation {
 		if !mayStartLog(localState, now, r.getInterval()) {
 			if now.Sub(localState.LeasedAt) >= 2*r.getInterval() {
 				r.discardHeads()
@@ -238,8 +250,9 @@ func (r *Recorder) updateLog() (mayAttest bool) {
 			return true
 		}
 		r.startLog(now, maxSize)
+		r.current.generation = generation
 	}
-	r.current.recordMembers(r.listMembers())
+	r.current.recordMembers(table)
 	update, isDue := r.signUpdate(now, tolerance)
 	if !isDue {
 		return true

@@ -18,14 +18,18 @@ func (e *Encoder) AddEviction(certificate identity.Certificate) {
 type Observation struct {
 	Date       time.Time
 	IsEviction bool
-	// CountedAt is the date of its last joining or active entry, or zero.
-	CountedAt time.Time
+	// CountedAt is the date of its last joining or active entry, or zero, and UncountedAt that of its last leaving or absent one.
+	CountedAt, UncountedAt time.Time
 }
+
+// IsLastCounted reports whether the member's last entry has it joining or active.
+func (o Observation) IsLastCounted() bool { return o.CountedAt.After(o.UncountedAt) }
 
 // MergeObservations updates latest, which has the Observation of each member, with the log content. It verifies nothing.
 func MergeObservations(latest map[placement.Position]Observation, content []byte) {
 	// isEviction and isCounted describe the entries since the last checkpoint.
 	isAbsent, isEviction, isCounted := map[placement.Position]bool{}, map[placement.Position]bool{}, map[placement.Position]bool{}
+	isUncounted := map[placement.Position]bool{} // It describes the last of those entries.
 	for _, entry := range splitEntries(content) {
 		if position, state, isMember := decodeState(entry); isMember {
 			if state != StateAbsent || isAbsent[position] {
@@ -33,6 +37,7 @@ func MergeObservations(latest map[placement.Position]Observation, content []byte
 			}
 			isAbsent[position] = state == StateAbsent
 			isCounted[position] = isCounted[position] || state == StateJoining || state == StateActive
+			isUncounted[position] = state == StateAbsent || state == StateLeaving
 		} else if getKind(entry) == kindCheckpoint {
 			checkpoint := decodeCheckpoint(entry)
 			date := time.Unix(0, checkpoint.Log.StartedAt).Add(checkpoint.Time)
@@ -46,6 +51,13 @@ func MergeObservations(latest map[placement.Position]Observation, content []byte
 				}
 				latest[position] = observation
 			}
+			for position := range isUncounted {
+				if observation := latest[position]; isUncounted[position] && date.After(observation.UncountedAt) {
+					observation.UncountedAt = date
+					latest[position] = observation
+				}
+			}
+			clear(isUncounted)
 			clear(isEviction)
 			clear(isCounted)
 		}

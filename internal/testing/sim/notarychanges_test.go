@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/health"
@@ -281,6 +283,27 @@ func TestOneMemberCannotSilenceANotary(t *testing.T) {
 		f.startNode(notary)
 		f.requireLoggedStates(listStates, networklog.StateAbsent, networklog.StateAbsent)
 		f.removeFilters()
+	})
+}
+
+// An absent entry without a cause can be a leave, and would fail the fetch.
+func TestNotaryLogsNoDepartureOfAMemberLostInARecovery(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "running notary", guardMemberCount, func(f *guardFixture) {
+		notary, lost := f.members[0], f.members[guardMemberCount/2]
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.stopNode(lost, false)
+		f.recoverWithLedger(notary, f.members, authority.RecoveryOptions{IsForced: true})
+		f.sleep(3 * f.networkFile.DepartureTimeout())
+		f.require(!notary.knows(lost), "%v still has a record of %v", notary, lost)
+		durable, observations := notary.disk.fs.CloneDurable(), map[placement.Position]networklog.Observation{}
+		for _, name := range listFiles(durable, networklog.Directory) {
+			content, _ := vfs.ReadFile(durable, name)
+			networklog.MergeObservations(observations, content)
+		}
+		observation := observations[lost.certificate.Position]
+		f.require(observation.IsLastCounted(), "the logs have %+v for %v, expected only an active entry", observation, lost)
+		f.require(observations[notary.certificate.Position].Date.After(observation.Date), "%v has recorded nothing since the recovery", notary)
 	})
 }
 
