@@ -28,3 +28,11 @@ That ends with `network accept-loss --unlisted`, or never starts with `network r
 - **Fix.** A member's probe reply says whether it waits for unlisted members, and `network recover` refuses while 5 do not, unless the ledger is declared current. An old gateway relays no such reply, so it is refused too.
 - **Limits.** The command cannot see old nodes that start later. With up to 4 old nodes, missing keys keep their 503 until those are upgraded if `silent.txt` has a position without a certificate, because only a revocation ends their wait.
 - **Test.** `TestRecoverRefusesAQuorumThatTakesTheLedgerForComplete`.
+
+## Snapshots through a node of aa26e3ce
+
+- **Found by** a model that did not write the fix, on real processes, at 702b80dc. With 4 old nodes, which the command permits, two snapshots through one of them turned the 503 into 404, also on upgraded nodes.
+- **Cause.** A node ended the whole wait once the departures could be retired, because no checkpoint would cover the marker before every member had answered. Old nodes write such checkpoints without waiting for the unlisted members.
+- **Fix.** The retirement ends only the wait for listed members. The other ends with the authority's statement, which nodes keep for good.
+- **Test.** `TestOnlyTheAuthorityEndsTheWaitForUnlistedMembers`, with a mutation. The tester's script passes.
+- **Cost.** A node keeps the recovery's list of positions until that statement.

@@ -33,6 +33,9 @@ func init() {
 		{"every ledger counts as current", detectByTest("testing/sim", "TestRecoveryFromAnOldLedgerWaitsForUnlistedHolders"), []edit{
 			{"protocol/membership/recovery.go", "if snapshot.MayOmitMembers {", "if false {"},
 		}},
+		{"snapshots end the wait for unlisted members", detectByTest("protocol/membership", "TestOnlyTheAuthorityEndsTheWaitForUnlistedMembers"), []edit{
+			{"protocol/membership/recovery.go", "if p.unlistedState == stateUnanswered {", "if false {"},
+		}},
 		{"a member that has started is declared lost", detectByTest("cli/authority", "TestSilentLossDeclaresOnlySilentMembersOfTheCurrentGeneration"), []edit{
 			{"cli/authority/silentloss.go", "isInTable[member.Position] = true", "isInTable[member.Position] = false"},
 		}},

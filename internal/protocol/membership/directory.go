@@ -189,7 +189,7 @@ func (d *memberDirectory) HasEstablishedTable() bool {
 }
 
 // finishRecovery stops the wait for answers once their tombstones can be retired. No checkpoint covers the marker
-// unless every member had answered. The caller holds mutex.
+// unless every listed member had answered. The caller holds mutex.
 func (d *memberDirectory) finishRecovery() {
 	if d.table.Retirement.Mark.Marker.IsMarker() {
 		d.recovery.finish()

@@ -144,7 +144,12 @@ func (p *recoveryProgress) listFirstUnanswered() []placement.Position {
 	return p.listUnanswered(0, maxNamedUnansweredCount)
 }
 
-// finish ends the wait for every member.
+// finish ends the wait for every listed member. Only the authority ends that for the unlisted ones, which aa26e3ce's checkpoints ignore.
 func (p *recoveryProgress) finish() {
+	if p.unlistedState == stateUnanswered { // Its declaration refers to listed.
+		clear(p.states)
+		p.unansweredCount = 0
+		return
+	}
 	*p = recoveryProgress{header: p.header, assumesStopped: p.assumesStopped, enteredAt: p.enteredAt}
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -20,5 +21,23 @@ func TestAnswerCoversEveryPositionOfItsKey(t *testing.T) {
 	answer := identity.Member{Certificate: certificate, Incarnation: snapshot.Generation.GetFounderIncarnation() + 1, Sequence: 1, State: identity.StateJoining}
 	if progress.addMember(&answer); progress.unansweredCount != 1 {
 		t.Errorf("%d members are unanswered after the answer, expected only the other key", progress.unansweredCount)
+	}
+}
+
+// Members of aa26e3ce sign snapshots and write checkpoints without waiting for unlisted members.
+func TestOnlyTheAuthorityEndsTheWaitForUnlistedMembers(t *testing.T) {
+	snapshot := identity.Snapshot{SnapshotHeader: identity.SnapshotHeader{Generation: 1}}
+	snapshot.Others, snapshot.MayOmitMembers = []placement.Position{{1}, {2}}, true
+	progress := newRecoveryProgress(&snapshot, 0, func(placement.Position) bool { return false })
+	progress.finish()
+	if unanswered := progress.listFirstUnanswered(); !slices.Equal(unanswered, []placement.Position{identity.UnlistedPosition}) {
+		t.Fatalf("%v are unanswered after the retirement, expected only the unlisted members", unanswered)
+	}
+	loss := identity.SilentLoss{Indexes: []int{len(snapshot.Others)}}.Sign(identity.DeriveKey(identity.Seed{}), &snapshot.SnapshotHeader)
+	if !progress.applyLosses(identity.NewStatementSet([]identity.Statement{loss})) || len(progress.listFirstUnanswered()) > 0 {
+		t.Errorf("%v are unanswered after the declaration, expected none", progress.listFirstUnanswered())
+	}
+	if progress.finish(); len(progress.listed) > 0 {
+		t.Errorf("%d positions are kept after the declaration, expected none", len(progress.listed))
 	}
 }
