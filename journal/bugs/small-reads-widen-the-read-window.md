@@ -15,10 +15,13 @@
 | 70 | 0 → 0 | 14.6 → 6.8 | 22.0 → 14.6 | 43 → 28 | 5.1 → 3.4 |
 | 100 | 10 → 0 | 25.0 → 11.7 | 24.3 → 22.4 | 35 → 35 | 5.6 → 5.2 |
 
-## Still open
+## Hedges repeated queued replies
 
-At 1.6 Mbit/s, the script's burst of 70 still had 1 refusal after 25 s, against 7 before. In the simulator, a burst of 140 reads after small ones still gets late refusals. At 2 Mbit/s there are 29, against 36 before this fix and 13 in aa26e3ce; at 1.6 Mbit/s 14, 57 and 15. Without the small reads there is none.
+At 1.6 Mbit/s, the script's burst of 70 still had 1 refusal after 25 s, against 7 before. In the simulator, a burst of 140 reads after small ones still got late refusals. At 2 Mbit/s there were 29, against 36 before this fix and 13 in aa26e3ce; at 1.6 Mbit/s 14, 57 and 15. Without the small reads there was none.
 
-Small replies leave a short `tailLatency`, which follows the burst's latencies only gradually. Replies enter the link's queue in another order than their requests left, so `Link.dropOvertaken` takes queued ones for overtaken. Each is then repeated, whatever the window, and the copies delay the reads that were admitted.
+Small replies left a short `tailLatency`, which followed the burst's latencies only gradually. Replies enter the link's queue in another order than their requests left, so `Link.dropOvertaken` took queued ones for overtaken. Each was then repeated, whatever the window, and the copies delayed the reads that were admitted.
 
-That rule also keeps hung members from looking like a full link. After the first late reply, the two cases look the same, so it was left unchanged. `TestKnownBugHedgesOfAReadBurstDelayRefusals` shows the bug, and `TestReadBurstOnAnIdleLinkIsRefusedEarly` is its control.
+- **Fix.** The limit on the growth of `tailLatency` only guards against outliers. A reply that no later request has overtaken, while 4 or more others are in flight, is none, so it sets `tailLatency` at once. The rule of `dropOvertaken` is unchanged: a hung member's late reply has been overtaken.
+- **Test.** `TestReadBurstAfterSmallReadsIsRefusedEarly`. Its latest refusal comes after 4.8 s instead of 25 s, as without the small reads.
+- **On real nodes,** with 140 reads on a loopback interface of 3 Mbit/s, the latest refusal came after 5.6 to 8.1 s in 6 runs. Before, it came after 10.0 to 12.3 s in 5, and after 25.4 s in one. At 4 Mbit/s neither build had a late one.
+- **Cost.** After a stall of the whole link, a request to a hung member counts as overtaken later, until `tailLatency` has decayed by an eighth with each reply. With 2 of 12 members paused under 16 clients, read p99 is 35 ms with and without the fix.

@@ -13,6 +13,9 @@ func init() {
 			{reads, " && r.service.isLeaseRenewedOnTime()", ""},
 		}},
 		{"a prompt reply leaves the congestion", window, []edit{{downlink, "congestion = min(congestion, l.minLatency.getMinimum(now))", ""}}},
+		{"small replies make queued ones look overtaken", detectByTest("testing/sim", "TestReadBurstAfterSmallReadsIsRefusedEarly"), []edit{
+			{"peer/flow/link.go", "if isQueued {", "if isQueued && false {"},
+		}},
 		{"a first request is charged less than its largest reply", detectByTest("testing/sim", "TestSmallReadsDoNotWidenTheInitialWindow"), []edit{
 			{reads, "AdmitMessage(replica.SmallRecordSize,", "AdmitMessage(20<<10,"},
 		}},

@@ -262,12 +262,17 @@ func (l *Link) reviewWaiters() bool {
 // observeArrival takes a sample from the message of ticket.
 func (l *Link) observeArrival(now sched.Instant, ticket *Ticket) {
 	latency := now.Sub(ticket.sent.sentAt)
+	// A reply that none of a backlog has overtaken is no outlier, however fast the earlier ones were: they may have been much smaller.
+	isQueued := l.isDownlink && ticket.sent.number > l.window.arrivedNumber && l.activeCount >= minBacklogCount
 	if l.isEndToEnd {
 		l.addEndToEndSample(now, ticket.sent)
 	} else {
 		l.addSample(now, ticket.sent, latency, ticket.handlerTime)
 	}
 	l.tailLatency = max(l.tailLatency*7/8, min(latency, 2*l.tailLatency+time.Millisecond), min(latency, l.window.latency))
+	if isQueued {
+		l.tailLatency = max(l.tailLatency, latency)
+	}
 }
 
 // dropOvertaken takes the messages off the link that wait for something else: a slow path, a stalled member or its disk.

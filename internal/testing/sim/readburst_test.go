@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -70,12 +69,10 @@ func TestReadBurstOnAnIdleLinkIsRefusedEarly(t *testing.T) {
 	})
 }
 
-func TestKnownBugHedgesOfAReadBurstDelayRefusals(t *testing.T) {
+func TestReadBurstAfterSmallReadsIsRefusedEarly(t *testing.T) {
 	t.Parallel()
-	runKnownBug(t, "hedges-of-a-read-burst", guardMemberCount, func(f *guardFixture) error {
-		if delay := f.readBurstAfterSmallReads(60).maxRefusalDelay; delay >= maxEarlyRefusalDelay {
-			return fmt.Errorf("a read was refused after %v, expected under %v", delay, maxEarlyRefusalDelay)
-		}
-		return nil
+	runGuardTest(t, "hedges-of-a-read-burst", guardMemberCount, func(f *guardFixture) {
+		delay := f.readBurstAfterSmallReads(60).maxRefusalDelay
+		f.require(delay < maxEarlyRefusalDelay, "a read was refused after %v, expected under %v", delay, maxEarlyRefusalDelay)
 	})
 }
