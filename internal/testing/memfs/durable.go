@@ -1,5 +1,7 @@
 package memfs
 
+import "slices"
+
 // CloneDurable returns an independent copy of only the synced files and directory entries, without an interceptor.
 func (m *FS) CloneDurable() *FS {
 	m.mutex.Lock()
@@ -17,4 +19,21 @@ func (m *FS) CloneDurable() *FS {
 	}
 	clone.closeFiles()
 	return clone
+}
+
+// HasSameFiles reports whether m and other have the same files among those for which isCompared is true, with no write to them in between.
+// Both must be clones of one filesystem, and nothing may change them during the call.
+func (m *FS) HasSameFiles(other *FS, isCompared func(name string) bool) bool {
+	for name, own := range m.entries {
+		if found := other.entries[name]; isCompared(name) && (found == nil || found.number != own.number ||
+			found.current.size != own.current.size || !slices.Equal(found.current.blocks, own.current.blocks)) {
+			return false
+		}
+	}
+	for name := range other.entries {
+		if isCompared(name) && m.entries[name] == nil {
+			return false
+		}
+	}
+	return true
 }

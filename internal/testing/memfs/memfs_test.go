@@ -97,3 +97,30 @@ func TestCrashDoesNotExceedTheLimit(t *testing.T) {
 		t.Error("no crash undid the truncation, expected at least one")
 	}
 }
+
+func TestHasSameFilesSeesEverySyncedChange(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change   func(*FS, vfs.File) error
+		expected bool
+	}{
+		"nothing":      {func(*FS, vfs.File) error { return nil }, true},
+		"ignored file": {func(m *FS, _ vfs.File) error { return vfs.ReplaceFile(m, "ignored", nil) }, true},
+		"new file":     {func(m *FS, _ vfs.File) error { return vfs.ReplaceFile(m, "c", nil) }, false},
+		"removal":      {func(m *FS, _ vfs.File) error { return errors.Join(m.Remove("a"), m.SyncDirectory(".")) }, false},
+		"truncation":   {func(_ *FS, file vfs.File) error { return file.Truncate(1) }, false},
+		"overwrite": {func(_ *FS, file vfs.File) error {
+			_, err := file.WriteAt([]byte{9}, 0)
+			return err
+		}, false},
+	} {
+		m, file := writeUnsynced(t, 1)
+		setupErr := errors.Join(file.Sync(), m.SyncDirectory("."))
+		earlier := m.CloneDurable()
+		if err := errors.Join(setupErr, testCase.change(m, file), file.Sync()); err != nil {
+			t.Fatal(err)
+		}
+		if actual := m.CloneDurable().HasSameFiles(earlier, func(name string) bool { return name != "ignored" }); actual != testCase.expected {
+			t.Errorf("HasSameFiles after %s = %t, expected %t", name, actual, testCase.expected)
+		}
+	}
+}

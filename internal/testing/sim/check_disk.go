@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -56,18 +57,31 @@ func (s *simulation) inspectSyncedDisks() {
 	}
 }
 
-// inspectStore updates m.disk.keys and returns the keys that have disappeared, in ascending order.
-func (s *simulation) inspectStore(m *member, durable vfs.FS) (missing []record.Key) {
-	if m.disk.fs.IsDeviceFailed() {
-		durable = memfs.New(0) // A restart would find nothing, whatever the page cache still returns.
+// listIntactKeys reads and hashes every record in durable, unless it has the same store files as at the last call for m's disk.
+func (s *simulation) listIntactKeys(m *member, durable *memfs.FS) []record.Key {
+	d := m.disk
+	if d.listedFS != nil && durable.HasSameFiles(d.listedFS, func(name string) bool { return strings.HasPrefix(name, storeDirectory) && name != endsFileName }) {
+		return d.listedKeys
 	}
-	keys := make(map[record.Key]bool, len(m.disk.keys)+1)
+	d.listedFS, d.listedKeys = durable, nil
 	err := store.ListIntactKeys(durable, func(key record.Key) error {
-		keys[key] = true
+		d.listedKeys = append(d.listedKeys, key)
 		return nil
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.fail(CheckStart, "list the records of %v: %v", m, err)
+	}
+	return d.listedKeys
+}
+
+// inspectStore updates m.disk.keys and returns the keys that have disappeared, in ascending order.
+func (s *simulation) inspectStore(m *member, durable *memfs.FS) (missing []record.Key) {
+	if m.disk.fs.IsDeviceFailed() {
+		durable = memfs.New(0) // A restart would find nothing, whatever the page cache still returns.
+	}
+	keys := make(map[record.Key]bool, len(m.disk.keys)+1)
+	for _, key := range s.listIntactKeys(m, durable) {
+		keys[key] = true
 	}
 	for key := range m.disk.keys {
 		if !keys[key] {

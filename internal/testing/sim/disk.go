@@ -16,6 +16,8 @@ const (
 	// probeFileName is the file that a node syncs to test its device. It holds no record.
 	probeFileName     = storeDirectory + "/probe"
 	tombstoneFileName = storeDirectory + "/tombstones"
+	// endsFileName only reports losses to a starting node. store.ListIntactKeys does not read it.
+	endsFileName = storeDirectory + "/ends"
 )
 
 // disk is a member's filesystem, its faults, and what the checks last found on it.
@@ -35,6 +37,9 @@ type disk struct {
 	// keys has the records that a restart would find intact, and intents the latest synced log entries that allow a deletion of each key.
 	keys    map[record.Key]bool
 	intents map[record.Key][]*loggedIntent
+	// listedKeys is the result of the last listing, which was of the clone listedFS.
+	listedFS   *memfs.FS
+	listedKeys []record.Key
 	// lostDuplicates has the keys of which a fault has destroyed one synced copy, but not the last, since the last convergence.
 	// Each value is the highest tombstoneSyncCount at which a discard of the other copy is excused.
 	lostDuplicates     map[record.Key]int
