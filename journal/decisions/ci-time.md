@@ -10,7 +10,7 @@ Times are of one core of a busy machine.
 
 | Cause | Change | Before | After |
 | --- | --- | --- | --- |
-| Each of about 1,200 mutations recompiled its package and those that import it, and linked twice. | Those that change only function bodies share one build. Each mutated function is appended under a new name, and the original calls it if an environment variable selects that mutation. The other 25 are built as before. | 15 s to build a mutation of `membership` for the simulator | No build; a detector and its control take 1.7 s on average |
+| Each of about 1,200 mutations recompiled its package and those that import it, and linked twice. | Those that change only function bodies share one build. Each mutated function is appended under a new name, and the original calls it if an environment variable selects that mutation. The other 25 are built as before. | 15 s to build a mutation of `membership` for the simulator | No build; a detector and its control take 2 to 4 s on average |
 | 17 mutations ran all of `TestVerifyNotarizedLog`, which starts the Python verifier for each case. `-failfast` stops no parallel subtest. | Their detector skips those subtests, which no mutation of Go code can change. | | |
 | `TestEveryHistory` spent 91% of its time in `fmt`, to describe each state. It is also the control of 15 mutations. | It hashes a binary encoding of the same fields. The numbers of states at depths 4 and 5 are unchanged. | 131 s for the package, on 2 busy cores | 7 s |
 | The store's slowest tests ran one after another, although each has its own virtual clock and filesystem. Five took 14 to 55 s each under the race detector. | They are parallel. Those on real filesystems are unchanged. | | |

@@ -42,7 +42,7 @@ func init() {
 			{"server/tokens/proof.go", "challenge, clientAddress, serverAddress)\n", "challenge, \"\", \"\")\n"},
 		}},
 		{"a missing list of tokens opens the gateway", detectInGateway("TestNamedToken"), []edit{
-			{"server/tokens/registry.go", "nil, hasListExisted, nil", "nil, false, nil"},
+			{"server/tokens/registry.go", "nil, hasListExisted, nil", "nil, hasListExisted && false, nil"},
 		}},
 		{"an upload skips the denylist", detectInGateway("TestDenylistAppliesToEveryRoute"), []edit{
 			{"server/gateway/uploads.go", "g.node.checkKey(key)", "error(nil)"},
