@@ -612,6 +612,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A restored authority could undo the voiding of a registrar's certificates](bugs/plain-revocation-undoes-a-voiding.md)
 - [Peer connections took every descriptor under a low limit](bugs/peers-exhaust-descriptors.md)
 - [A second chain after a leave fails every audit](bugs/second-chain-after-a-leave.md)
+- [The scrub repaired a record that a test had altered](bugs/scrub-repairs-a-tampered-record.md)
 - [A node gave receipts for a copied store that was not on its disk yet](bugs/copied-segments-are-not-synced.md)
 - [Pruning collapsed beside busy loops](bugs/pruning-beside-busy-loops.md)
 - [A read waited behind dials to silent peers](bugs/reads-wait-for-hung-dials.md)

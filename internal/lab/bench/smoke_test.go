@@ -129,6 +129,21 @@ func TestLoadChecksDeploymentThroughGateways(t *testing.T) {
 type tamperedPrune struct {
 	Prune
 	tamper func(dataDirectory string) error
+	// isAfterStop delays tamper until the final verification has stopped the nodes, so that no scrub repairs the damage.
+	isAfterStop bool
+}
+
+// killHook is a processControl that calls afterKill once Kill has ended the processes.
+type killHook struct {
+	processControl
+	afterKill func() error
+}
+
+func (h killHook) Kill(names ...string) error {
+	if err := h.processControl.Kill(names...); err != nil {
+		return err
+	}
+	return h.afterKill()
 }
 
 func (p tamperedPrune) run(ctx context.Context, s *session) error {
@@ -140,7 +155,12 @@ func (p tamperedPrune) run(ctx context.Context, s *session) error {
 		if err := p.measurePruning(ctx, c, oldNodes); err != nil {
 			return err
 		}
-		return p.tamper(oldNodes[0].dataDirectory)
+		tamperDisk := func() error { return p.tamper(oldNodes[0].dataDirectory) }
+		if !p.isAfterStop {
+			return tamperDisk()
+		}
+		c.devnet = killHook{c.devnet, tamperDisk}
+		return nil
 	})
 }
 
@@ -165,19 +185,20 @@ func flipMiddleBytes(directory string) error {
 
 func TestTamperedDiskMakesRunVoid(t *testing.T) {
 	for _, testCase := range []struct {
-		name     string
-		tamper   func(dataDirectory string) error
-		expected string
+		name        string
+		tamper      func(dataDirectory string) error
+		isAfterStop bool
+		expected    string
 	}{
-		{"removed log", func(directory string) error { return os.RemoveAll(filepath.Join(directory, prunelog.Directory)) }, "vanished without a log entry"},
-		{"altered log", func(directory string) error { return flipMiddleBytes(filepath.Join(directory, prunelog.Directory)) }, "invalid prune log"},
-		{"altered record", func(directory string) error { return flipMiddleBytes(filepath.Join(directory, storeDirectory)) }, "missing replicas"},
+		{"removed log", func(directory string) error { return os.RemoveAll(filepath.Join(directory, prunelog.Directory)) }, false, "vanished without a log entry"},
+		{"altered log", func(directory string) error { return flipMiddleBytes(filepath.Join(directory, prunelog.Directory)) }, false, "invalid prune log"},
+		{"altered record", func(directory string) error { return flipMiddleBytes(filepath.Join(directory, storeDirectory)) }, true, "missing replicas"},
 		{"leaked space", func(directory string) error {
 			return os.WriteFile(filepath.Join(directory, storeDirectory, "leaked"), make([]byte, 16<<20), 0o600)
-		}, "space not reclaimed"},
+		}, false, "space not reclaimed"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			_, err := runBenchmark(t, tamperedPrune{Prune{NodeCount: 7, NewcomerCount: 1, RecordCount: 200, RecordSize: 4 << 10}, testCase.tamper})
+			_, err := runBenchmark(t, tamperedPrune{Prune{NodeCount: 7, NewcomerCount: 1, RecordCount: 200, RecordSize: 4 << 10}, testCase.tamper, testCase.isAfterStop})
 			requireError(t, err, testCase.expected)
 		})
 	}
