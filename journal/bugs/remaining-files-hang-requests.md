@@ -11,3 +11,11 @@ Found by a tester, a model that did not write the code, at 702b80dc, on frozen a
 All use `sched.CallLimiter`, which was the gateway's own. The first two tests failed without their fixes. The third marks a call as overdue by hand, so it does not compile without its fix. The tester's three scripts now pass.
 
 **Cost.** One more task for each upload of a node with an allowance, and one copy of each byte of a downloaded prune log. Neither was timed. An fsync of `uploads-1` that takes over 5 s now refuses uploads until it ends.
+
+## Saves of the allowance file queued behind each other
+
+- **Found by** another such model, at 53f9a603. With an allowance of 100 MB and a disk of 5 IOPS, 45 of 64 concurrent uploads of 1.5 MB got 503. Before the timeout, all were saved within 23 s.
+- **Cause.** The 5 s include the queue, and each sixteenth of the allowance in it took its own fsync, although the first had written every charge.
+- **Fix.** A save returns without I/O if a successful write has started since it was requested, so it waits for at most 2 writes. Those must take under 5 s together. A power loss still takes at most a sixteenth of the allowance from the count.
+- **Rejected.** Skipping a write only if no change is pending. Under steady arrivals one always is, so each waiting save would still take an fsync.
+- **Tests.** `TestConcurrentSavesShareAnFsync` and `TestFailedWriteServesNoWaitingSave`.

@@ -9,6 +9,12 @@ func init() {
 	falseSamples := detectByTest("protocol/metering", "TestFalseSamplesNeedFourReporters")
 	quorum := detectByTest("protocol/metering", "TestAnnouncementNeedsOverAThirdOfThePanel")
 	registerMutations("allowance", []mutation{
+		{"each waiting save has its own fsync", detectByTest("protocol/metering", "TestConcurrentSavesShareAnFsync"), []edit{
+			{"protocol/metering/windowfile.go", "f.savedBytes >= requiredBytes", "f.savedBytes >= max(requiredBytes, f.requestedBytes.Load())"},
+		}},
+		{"a failed write serves waiting saves", detectByTest("protocol/metering", "TestFailedWriteServesNoWaitingSave"), []edit{
+			{"protocol/metering/windowfile.go", "if err == nil {\n\t\t\tf.savedBytes", "if true {\n\t\t\tf.savedBytes"},
+		}},
 		{"a list is not sampled", detectByTest("testing/sim", "TestRepairDoesNotSpreadAModifiedNodesRecords/at once"), []edit{
 			{"protocol/replication/reconcile.go", "addSource = c.addSampledSource", ""},
 		}},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -127,6 +128,64 @@ func TestHungDiskRefusesUploadsAndChargesNothing(t *testing.T) {
 		f.startNode(n)
 		if uploadedBytes := n.Entry.GetUploadedBytes(); uploadedBytes != allowance.ComputeCharge(record.MaxSize) {
 			t.Errorf("the count is %d bytes, expected the charge of one record", uploadedBytes)
+		}
+	})
+}
+
+// Each save exceeds the unsynced part of the allowance, and saves arrive faster than the disk syncs.
+func TestConcurrentSavesShareAnFsync(t *testing.T) {
+	t.Parallel()
+	runFleet(t, 10, func(f *fleet, runtime sched.Runtime) {
+		const saveCount, syncDuration = 100, time.Second
+		n, syncedBytes, chargedBytes := f.nodes[0], int64(0), int64(0)
+		getSlots := func() []allowance.Slot { return []allowance.Slot{{Bytes: chargedBytes}} }
+		n.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSync {
+				writtenBytes := chargedBytes
+				sched.Sleep(n.process, syncDuration)
+				syncedBytes = writtenBytes
+			}
+			return nil
+		})
+		returnedCount := 0
+		for range saveCount {
+			n.process.Go(func() {
+				chargedBytes += f.allowanceBytes
+				expectedBytes := chargedBytes
+				if err := n.Entry.file.save(f.allowanceBytes, getSlots); err != nil || syncedBytes < expectedBytes {
+					t.Errorf("save returned %v with %d synced bytes, expected nil with at least %d", err, syncedBytes, expectedBytes)
+				}
+				returnedCount++
+			})
+			sched.Sleep(runtime, 107*time.Millisecond)
+		}
+		if sched.Sleep(runtime, 2*syncDuration); returnedCount != saveCount {
+			t.Errorf("%d saves have returned after 2 further fsyncs, expected %d", returnedCount, saveCount)
+		}
+	})
+}
+
+func TestFailedWriteServesNoWaitingSave(t *testing.T) {
+	t.Parallel()
+	runFleet(t, 10, func(f *fleet, runtime sched.Runtime) {
+		const saveCount = 4
+		n, failedCount := f.nodes[0], 0
+		n.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
+			if operation != memfs.OperationWrite {
+				return nil
+			}
+			sched.Sleep(n.process, 100*time.Millisecond)
+			return syscall.EIO
+		})
+		for range saveCount {
+			n.process.Go(func() {
+				if errors.Is(n.Entry.saveWindow(1), syscall.EIO) {
+					failedCount++
+				}
+			})
+		}
+		if sched.Sleep(runtime, saveTimeout); failedCount != saveCount {
+			t.Errorf("%d saves returned EIO, expected %d", failedCount, saveCount)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/codec"
@@ -31,11 +32,15 @@ var errSaveOverdue = errors.New("the disk does not respond")
 // windowFile is the saved copy of an allowance.Window.
 type windowFile struct {
 	config *Config
+	// requestedBytes is the sum of changedBytes over all calls of save.
+	requestedBytes atomic.Int64
 
 	// calls runs one write at a time, which protects the file and the fields below.
 	calls                         *sched.CallLimiter
 	file                          vfs.File // nil until the first save, and after a failed one
 	accountedBytes, unsyncedBytes int64
+	// savedBytes is the value of requestedBytes at the start of the last successful write.
+	savedBytes int64
 }
 
 // openWindowFile returns the saved slots. Those of a damaged file are lost, which holders still limit.
@@ -71,9 +76,20 @@ func decodeSlots(content []byte) (slots []allowance.Slot, _ error) {
 }
 
 // save writes the result of getSlots, which has changed by changedBytes. It calls that within its write, so older slots
-// never replace newer ones. It returns errSaveOverdue while the disk hangs.
+// never replace newer ones. One write serves all calls that were waiting at its start. It returns errSaveOverdue while the disk hangs.
 func (f *windowFile) save(changedBytes int64, getSlots func() []allowance.Slot) error {
-	return f.calls.RunCall(func() error { return f.writeSlots(changedBytes, getSlots()) }, nil)
+	requiredBytes := f.requestedBytes.Add(changedBytes)
+	return f.calls.RunCall(func() error {
+		if f.savedBytes >= requiredBytes {
+			return nil
+		}
+		includedBytes := f.requestedBytes.Load() // It precedes getSlots, whose result thus has these changes.
+		err := f.writeSlots(includedBytes-f.savedBytes, getSlots())
+		if err == nil {
+			f.savedBytes = includedBytes
+		}
+		return err
+	}, nil)
 }
 
 func (f *windowFile) writeSlots(changedBytes int64, slots []allowance.Slot) error {
