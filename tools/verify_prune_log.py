@@ -255,6 +255,7 @@ class LogFile:
         elif entry_type == b"O":
             self.verify_outcome(fields)
         require(not fields.read(), "the body is too long")
+        self.last_written_at = written_at
         self.last_hash, self.is_sealed = hashlib.sha256(entry[:-68]).digest(), entry_type == b"S"
         message = b"fenwick prune log entry v1\0" + self.last_hash
         require(verify_signature(self.pruner[0], message, entry[-68:-4]), "the pruner's signature is invalid")
@@ -340,10 +341,12 @@ class LogFile:
 
 def verify_chains(files):
     """Applies the checks that span files, and returns the files without duplicates."""
-    longest = {}
+    longest, handed_over_files = {}, set()
     for file in sorted(files, key=lambda file: -len(file.entries)):
         kept = longest.setdefault((file.pruner, file.chain, file.index), file)
         require(kept.entries[: len(file.entries)] == file.entries, f"{file.path} contradicts {kept.path}")
+        if len(file.entries) == len(kept.entries) and file.is_handed_over():
+            handed_over_files.add(kept)
     previous, nonces = None, set()
     for _, file in sorted(longest.items()):
         if previous and (previous.pruner, previous.chain) == (file.pruner, file.chain):
@@ -359,9 +362,12 @@ def verify_chains(files):
     for _, file in sorted(longest.items()):
         chains_by_pruner[file.pruner[1]][file.chain].append(file)
     for position, chains in chains_by_pruner.items():
-        *earlier_chains, latest = sorted(chains.values(), key=lambda chain: (chain[0].created_at, not chain[-1].is_handed_over()))
-        for chain in earlier_chains:
-            require(chain[-1].is_handed_over(), f"node {position.hex()} has two chains, in {chain[-1].path} and {latest[0].path}")
+        for chain, other in itertools.permutations(chains.values(), 2):
+            is_other_later = other[0].created_at > chain[0].created_at and other[-1].last_written_at > chain[-1].last_written_at
+            require(
+                chain[-1] in handed_over_files or (other[-1] in handed_over_files and not is_other_later),
+                f"node {position.hex()} has two chains, in {chain[-1].path} and {other[0].path}",
+            )
     return longest.values()
 
 

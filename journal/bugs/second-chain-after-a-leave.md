@@ -20,5 +20,17 @@ A mirror that has any of them has a file without a marker, and fails in the fetc
 | Allow any second chain beside network logs | It would no longer report a replaced disk whose last deletions had no head. |
 | Ask the network logs for the leave | The notaries can be down during it, and their logs can expire first. |
 
-- **Cost.** One empty file for each leave. The earlier verifiers still refuse two chains, and refuse a line with a count. A rejoined node whose clock is before the start of its first chain still fails `verify`.
+- **Cost.** One empty file for each leave. The earlier verifiers still refuse two chains, and refuse a line with a count. A rejoined node fails `verify` while its last entry is dated before the end of its first chain, if its new chain is also dated before the start of that.
 - **Tests.** `TestSecondChainAfterALeavePassesTheAudit`, `TestSecondChainExcusesNoLossOfTheFirst`, `TestAcceptedLossCoversOnlyTheStatedMissingCount`, and for both verifiers `TestVerifyChainsOfSeveralLeaves`.
+
+## Two accusations that remained
+
+Another such model found them at 8e5bbf6e, on real processes, in both verifiers.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A node left, rejoined wiped, left, and rejoined from the backup with its first chain. Once it deleted, `verify` said "another chain". | The chain that started last counted as the one in use. | One chain may lack the marker, unless another both starts and ends later. | `TestOnlyTheChainInUseNeedsNoHandOver` |
+| `verify logs/ DISK/prune-log` passed, and the other order failed. | Only the directory of the first of equal copies was searched for the marker. | The marker counts beside any copy with all entries. | `TestHandOverMarkerCountsBesideAnyWholeCopy` |
+
+Ordering by the last entry alone was rejected: it would newly accuse a rejoiner whose clock is a few minutes behind.
+A member hides no more than before. It signs both times itself, so it could already make any chain the latest. It still has only one chain without a marker, and every recorded head must be found.

@@ -12,7 +12,7 @@ func init() {
 			{"server/gateway/access.go", "if !hasToken(r, p.adminToken) {", "if false {"},
 		}},
 		{"a second chain is valid", detectByTest("cli/logaudit", "TestFetchAndVerifyNameNodeThatDiscardsItsLog"), []edit{
-			{"storage/prunelog/chain.go", "latest != file &&", "false && latest != file &&"},
+			{"storage/prunelog/chain.go", "return !s.isHandedOver &&", "return false &&"},
 		}},
 	})
 }

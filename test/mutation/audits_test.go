@@ -85,6 +85,15 @@ func init() {
 		{"any chain counts as handed over", detectByTest("cli/logaudit", "TestSecondChainExcusesNoLossOfTheFirst"), []edit{
 			{"storage/prunelog/handover.go", "return err == nil", "return true"},
 		}},
+		{"continued chain is superseded", detectByTest("storage/prunelog", "TestOnlyTheChainInUseNeedsNoHandOver"), []edit{
+			{"storage/prunelog/chain.go", " && other.end.After(s.end)", ""},
+		}},
+		{"two chains are open", detectByTest("storage/prunelog", "TestOnlyTheChainInUseNeedsNoHandOver"), []edit{
+			{"storage/prunelog/chain.go", "!other.isHandedOver || ", ""},
+		}},
+		{"shorter copy hands a chain over", detectByTest("storage/prunelog", "TestHandOverMarkerCountsBesideAnyWholeCopy"), []edit{
+			{verify, "if len(parsed.entries) == len(file.entries) {", "if true {"},
+		}},
 		{"expired files explain a later chain", detectByTest("storage/prunelog", "TestVerifyChainsOfSeveralLeaves"), []edit{
 			{withheld, "&& !slices.ContainsFunc(p.chains, isSuccessor)", "&& isSuccessor != nil"},
 		}},

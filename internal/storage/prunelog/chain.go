@@ -3,6 +3,8 @@ package prunelog
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
@@ -44,24 +46,21 @@ func splitChains(files []*fileSummary) (chains [][]*fileSummary) {
 	return chains
 }
 
-// checkChains checks how each file of chains starts one or continues the previous, and that a pruner has handed over each chain but its latest.
+// checkChains checks how each file of chains starts one or continues the previous, and that no pruner has discarded a chain.
 func (v *verification) checkChains(chains [][]*fileSummary) {
 	v.report.ChainCount = len(chains)
-	// latestStarts has the first file of each pruner's chain that starts last.
-	latestStarts := map[placement.Position]*fileSummary{}
+	chainsByPruner := map[placement.Position][][]*fileSummary{}
 	for _, chain := range chains {
 		position := chain[0].header.pruner.Position
-		if latest := latestStarts[position]; latest == nil || chain[0].createdAt.After(latest.createdAt) {
-			latestStarts[position] = chain[0]
-		} else if chain[0].createdAt.Equal(latest.createdAt) && !chain[len(chain)-1].isHandedOver() {
-			latestStarts[position] = chain[0]
+		chainsByPruner[position] = append(chainsByPruner[position], chain)
+	}
+	for _, prunerChains := range chainsByPruner {
+		if len(prunerChains) > 1 {
+			v.checkHandOvers(prunerChains)
 		}
 	}
 	for _, chain := range chains {
-		file, position := chain[0], chain[0].header.pruner.Position
-		if latest := latestStarts[position]; latest != file && !chain[len(chain)-1].isHandedOver() {
-			v.reportHeader(latest, "node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing", position, file.name)
-		}
+		file := chain[0]
 		if file.header.id.Index > 0 {
 			v.notices.add(NoticeEarlierFiles, file.name, 0, int(file.header.id.Index))
 		} else if file.previousHash != (entryHash{}) || file.header.deletionCount != 0 {
@@ -69,6 +68,36 @@ func (v *verification) checkChains(chains [][]*fileSummary) {
 		}
 		for index, next := range chain[1:] {
 			v.checkFileLink(chain[index], next)
+		}
+	}
+}
+
+// chainSpan has the times of the first and the last entry of a chain.
+type chainSpan struct {
+	firstFile    *fileSummary
+	start, end   time.Time
+	isHandedOver bool
+}
+
+// isSupersededBy reports whether other, which does not start before s, shows that the pruner has discarded s.
+// A later start alone does not: after the leave that ends other, the pruner may continue s from a backup.
+func (s chainSpan) isSupersededBy(other chainSpan) bool {
+	return !s.isHandedOver && (!other.isHandedOver || other.start.After(s.start) && other.end.After(s.end))
+}
+
+// checkHandOvers reports each of the chains of one pruner that another supersedes.
+func (v *verification) checkHandOvers(chains [][]*fileSummary) {
+	var spans []chainSpan
+	for _, chain := range chains {
+		lastFile := chain[len(chain)-1]
+		spans = append(spans, chainSpan{chain[0], chain[0].createdAt, lastFile.lastWrittenAt, slices.ContainsFunc(lastFile.wholeCopies, source.isHandedOver)})
+	}
+	slices.SortStableFunc(spans, func(a, b chainSpan) int { return a.start.Compare(b.start) })
+	for index, span := range spans {
+		laterSpans := spans[index+1:]
+		if laterIndex := slices.IndexFunc(laterSpans, span.isSupersededBy); laterIndex >= 0 {
+			v.reportHeader(laterSpans[laterIndex].firstFile, "node %s has another chain in %s: it has lost or discarded a log, and deletions may be missing",
+				span.firstFile.header.pruner.Position, span.firstFile.name)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,9 +14,11 @@ import (
 )
 
 // signOtherChain returns another chain of testPruner, whose headers are dated createdAt and whose proofs cite no checkpoint.
-func signOtherChain(createdAt time.Time) signedLog {
+// Its last entry is dated endedAt.
+func signOtherChain(createdAt, endedAt time.Time) signedLog {
 	other := newDraft()
 	other.wallTime = createdAt
+	other.files[2][len(other.files[2])-1].alter = func(item *entry) { item.wallTime = endedAt }
 	for fileIndex := range other.files {
 		other.headers[fileIndex].id.Chain++
 		for batchIndex := range 3 {
@@ -73,7 +76,7 @@ func TestVerifyChainsOfSeveralLeaves(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, earlier := newAuditFixture(testNetwork), signOtherChain(testTime.Add(-testCase.age))
+			f, earlier := newAuditFixture(testNetwork), signOtherChain(testTime.Add(-testCase.age), testTime.Add(-testCase.age))
 			a := audit{notary: f.startFounder(0).recordLastHead(1, earlier[2]), earlier: earlier, handedOver: earlier[2]}
 			testCase.build(&a)
 			directory := f.writeTo(t, t.TempDir())
@@ -87,4 +90,56 @@ func TestVerifyChainsOfSeveralLeaves(t *testing.T) {
 			checkVerdict(t, VerifyOptions{Network: &f.network, IsStrict: true}, directory, testCase.expected)
 		})
 	}
+}
+
+// checkBothVerifiers requires both verifiers to accept paths, or to refuse them for a second chain.
+func checkBothVerifiers(t *testing.T, isValid bool, paths ...string) {
+	t.Helper()
+	if _, err := Verify(t.Context(), paths, VerifyOptions{Network: testNetwork}); (err == nil) != isValid || err != nil && !strings.Contains(err.Error(), "another chain") {
+		t.Errorf("Verify(%q) = %v, expected validity %t", paths, err, isValid)
+	}
+	lastIndex := len(paths) - 1
+	if output := checkSecondVerifier(t, testNetwork, paths[lastIndex], isValid, paths[:lastIndex]...); !isValid && !bytes.Contains(output, []byte("two chains")) {
+		t.Errorf("the second verifier printed %q, expected two chains", output)
+	}
+}
+
+// writeChain writes log to a new directory, and the hand-over marker of its last file if isHandedOver.
+func writeChain(t *testing.T, log signedLog, isHandedOver bool) (directory string) {
+	directory = log.writeTo(t, t.TempDir())
+	if isHandedOver {
+		writeFile(t, filepath.Join(directory, FormatHandOverMarker(record.ComputeKey(bytes.Join(log[2], nil)))), nil)
+	}
+	return directory
+}
+
+// The first chain starts an hour before the second, all of whose entries are dated testTime.
+func TestOnlyTheChainInUseNeedsNoHandOver(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		firstEnd                                       time.Duration
+		isFirstHandedOver, isSecondHandedOver, isValid bool
+	}{
+		"first is continued from a backup":  {time.Hour, false, true, true},
+		"second has a clock that is behind": {time.Hour, true, false, true},
+		"first is discarded":                {-time.Minute, false, true, false},
+		"neither is handed over":            {time.Hour, false, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first := signOtherChain(testTime.Add(-time.Hour), testTime.Add(testCase.firstEnd))
+			checkBothVerifiers(t, testCase.isValid, writeChain(t, first, testCase.isFirstHandedOver), writeChain(t, newDraft().sign(), testCase.isSecondHandedOver))
+		})
+	}
+}
+
+func TestHandOverMarkerCountsBesideAnyWholeCopy(t *testing.T) {
+	t.Parallel()
+	earlier := signOtherChain(testTime.Add(-time.Hour), testTime.Add(-time.Hour))
+	later, unmarked, marked := writeChain(t, newDraft().sign(), false), writeChain(t, earlier, false), writeChain(t, earlier, true)
+	checkBothVerifiers(t, true, unmarked, marked, later)
+	checkBothVerifiers(t, true, marked, unmarked, later)
+	earlier[2] = earlier[2][:1+5]
+	markedPrefix := writeChain(t, earlier, true)
+	checkBothVerifiers(t, false, unmarked, markedPrefix, later)
+	checkBothVerifiers(t, false, markedPrefix, unmarked, later)
 }

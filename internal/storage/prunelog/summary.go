@@ -13,18 +13,21 @@ import (
 // fileSummary is what a verification keeps of a file that it has checked.
 type fileSummary struct {
 	source
-	header header
+	// wholeCopies has source, and the other copies with as many entries.
+	wholeCopies []source
+	header      header
 	// createdAt and previousHash are those of the header entry.
 	createdAt    time.Time
 	previousHash entryHash
 	entryCount   int
 	// isSealed reports a seal without a torn tail.
 	isSealed bool
-	// lastNumber, lastOffset, lastHash and lastCount describe the last entry.
-	lastNumber uint32
-	lastOffset int
-	lastHash   entryHash
-	lastCount  int64
+	// lastWrittenAt, lastNumber, lastOffset, lastHash and lastCount describe the last entry.
+	lastWrittenAt time.Time
+	lastNumber    uint32
+	lastOffset    int
+	lastHash      entryHash
+	lastCount     int64
 	// citedLogs has each network log of which a proof cites a checkpoint.
 	citedLogs []proof.NetworkLogID
 	// batches is parallel to the result of parsedFile.decodeBatches.
@@ -40,12 +43,12 @@ type batchSummary struct {
 	isConfirmed, isContradicted bool
 }
 
-func summarizeFile(origin source, file *parsedFile, batches []*batch) *fileSummary {
+func summarizeFile(wholeCopies []source, file *parsedFile, batches []*batch) *fileSummary {
 	first, last := &file.entries[0], file.getLastEntry()
 	summary := &fileSummary{
-		source: origin, header: file.header, createdAt: first.wallTime, previousHash: first.previousHash,
+		source: wholeCopies[0], wholeCopies: wholeCopies, header: file.header, createdAt: first.wallTime, previousHash: first.previousHash,
 		entryCount: len(file.entries), isSealed: file.isSealed() && file.validSize == file.size,
-		lastNumber: last.number, lastOffset: last.offset, lastHash: last.computeHash(), lastCount: file.countDeletions(),
+		lastWrittenAt: last.wallTime, lastNumber: last.number, lastOffset: last.offset, lastHash: last.computeHash(), lastCount: file.countDeletions(),
 		batches: make([]batchSummary, len(batches)),
 	}
 	for index, current := range batches {

@@ -201,10 +201,16 @@ func verifySources(ctx context.Context, sources []source, options VerifyOptions)
 func (v *verification) checkFiles(files [][]source) []*fileSummary {
 	summaries := make([]*fileSummary, len(files))
 	v.runInParallel(len(files), func(index int) {
-		file, _ := readCopies(files[index], v.problems.add)
+		file, others := readCopies(files[index], v.problems.add)
 		if file != nil && v.checkNetwork(file) {
-			isLongest := func(other source) bool { return other.name == file.name }
-			summaries[index] = summarizeFile(files[index][slices.IndexFunc(files[index], isLongest)], file, v.checkFile(file))
+			var wholeCopies []source
+			for _, parsed := range append([]*parsedFile{file}, others...) {
+				if len(parsed.entries) == len(file.entries) {
+					isOrigin := func(other source) bool { return other.name == parsed.name }
+					wholeCopies = append(wholeCopies, files[index][slices.IndexFunc(files[index], isOrigin)])
+				}
+			}
+			summaries[index] = summarizeFile(wholeCopies, file, v.checkFile(file))
 		}
 	})
 	// The workers report through v.problems and return no error.
