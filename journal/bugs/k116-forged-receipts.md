@@ -64,6 +64,19 @@ That key's holder then belongs to *S*, and the argument repeats, unless it is tr
 
 **What changed.** `receipt verify` prints a notice if a record rests on a single notary, with what that cannot show. An honest receipt has all notaries that answered, so the cheapest forgery stands out. That is no fix.
 
+**Check of the argument,** by a model that did not write it. It holds for a verifier that has only the receipt and an unchanged network file, against a forger who has every secret that the signers of some acceptable receipt had at its date.
+Signing is a function of those secrets and of public data, so the forger reproduces the receipt, and the verifier must give both the same answer. `TestSignersKeysReproduceAnHonestReceipt` passes, and shows that premise for the present format.
+No change of the verifier alone ends the bug. The argument proves less than "no fix is possible", in three ways:
+
+- That *one* notary's key suffices is a choice, not a consequence: it follows from accepting honest receipts with one countersignature. A threshold of *k* raises the forger's need to *k* keys, at the cost that the prototype showed.
+- It does not cover keys that are obtained only after an honest departure, as from a discarded disk. A separate countersigning key, which the authority certifies and `leave` erases, would exclude those. That needs a new format, and backups that omit the key. It does not stop a notary that keeps its key.
+- It does not cover a verifier with fresh input. If the present notaries kept signing a cumulative Merkle root of all receipts, an inclusion proof under a recent root would defeat forgers who have all left. The table's rows on checkpoints and network logs do not refute that. It is a new protocol, and such a receipt no longer verifies offline.
+
+Two remarks, by reading:
+
+- The notice counts distinct notaries, so a repeated countersignature does not suppress it. Its absence does not vouch for the date, which uses the *earliest* countersignature, and no notary checks the holders' times. With one departed notary's key, 5 present holders can backdate a receipt that the honest notaries have countersigned too, and no notice appears.
+- "A notary's key and 5 members' keys" need not be 6 parties. The notary can be one of the 5, and a registrar's key can certify the others.
+
 ## Found in the fix
 
 A tester, a model that did not write the code, found that a receipt had only the nearest notary's countersignature: the wait for the others was bounded by the first reply, which can be a local call. One revocation then ended the receipt's notarization. The others now get at least 1 s, unless they have stalled. `TestReceiptNeedsOneNotaryAndAWriteNone` delays two of them.

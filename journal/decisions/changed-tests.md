@@ -260,3 +260,20 @@ Models that did not write the changes judged them.
 | "report omits nearby evictions" also empties the eviction index (38c969ee) | As strict. Reports read only that index, the script is unchanged, and the old edit has a detector of its own. |
 | "cataloged end never advances" and "record after the cataloged end counts as cataloged" (885dd45e) | As strict. The edits and assertions are unchanged. The tests only remove `ends`, which reports the same loss without the catalog, and the case that keeps it remains. |
 | Three tests require the footers an hour later (471e5e66); the pause of the restored founders (938ddc9d) | Stricter; as strict. The first only adds assertions. The second moves a pause from a shared helper to the one caller that needs it. |
+
+## Audits and mutations, at 8e5bbf6e
+
+Judged by a model that did not write the changes.
+
+| Change | Verdict |
+| --- | --- |
+| Mutations share one build (922ae4c3) | As strict. 1,208 of 1,234 are behind a switch, each with its own index. For each of those, replacing only function bodies reproduces the mutated file byte for byte, so no edit is dropped, and none is in `init` or under a `//go:` directive. The other 26, such as constants and initializers, get their own build. The index is set before any importing package initializes, and children that run the test binary inherit it. Binaries that a test builds had no overlay before either. A detection needs a failure with the index and a pass of the same binary with 0, so a switch without effect shows as a survivor. The 129 mutations of audits, notaries, clean stop, read and write were run, and all are detected; the others were not run. |
+| The control of a mutation with its own build is the shared binary with index 0 | As strict: that runs the original bodies. |
+| Detectors skip `second_verifier` in `TestVerifyNotarizedLog` | As strict. Only the Go verifier can now detect them, and the ordinary run still has the Python cases. |
+| `TestEveryHistory` hashes a binary encoding | As strict. All 5 searches visit the same numbers of states at depth 5 (5,428 to 29,243), and the depth is unchanged. An unsupported field type panics. A future string field would be reduced to "empty or not", silently. |
+| `t.Parallel` in the store's tests | As strict: no workload, seed or assertion has changed. |
+| `TestRollingRestartOfNotariesKeepsGroupsVerified` has a case without a held head | Stricter, and it detects its mutation. |
+| `TestKnownBugNotaryWithoutTablesLogsAnEvictedMemberAsActive` became the case "no tables" (3190bc8d) | As strict. With the same dropped requests it forbids any entry for the member, and then requires a log with only the eviction. It no longer requires a log while tables are withheld, which is the fix's cost. |
+| `TestKnownBugSecondChainAfterALeaveFailsTheAudit` became `TestSecondChainAfterALeavePassesTheAudit` (74bd1a50) | Stricter: it also uses an earlier mirror, and counts the deletions. |
+| The accepted-loss fuzzer allows a third field; fixtures gained fields; retargeted mutations (74bd1a50) | As strict. Each edit disables the same rule. |
+| P5's new sentence, "Nothing is lost if the node has handed its log over at a leave" | No weaker, but it holds only while a kept copy survives. |
