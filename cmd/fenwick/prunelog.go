@@ -220,7 +220,8 @@ func fetchAllLogs(command *cobra.Command, mirror *logaudit.Mirror, gateway *clie
 			`start a notary, or have the authority appoint one with "fenwick network delegate --role notary"`))
 	}
 	for _, position := range census.Outdated {
-		command.PrintErrf("notice: node %s was evicted or revoked, so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)
+		command.PrintErrf("notice: node %s was evicted or revoked, or was silent in a recovery and may have left before it, "+
+			"so the copy of its log may be incomplete; any later deletions are only on its disk\n", position)
 	}
 	for _, position := range census.Unconfirmed {
 		command.PrintErrf("notice: node %s was not asked, because the gateway does not list it and too few members confirm its eviction\n", position)

@@ -76,3 +76,6 @@
 - **Rejected.** To log the dropped members as evicted lets a notary with an old table outrank another's record of a leave.
 - **Limits.** A leave that no given log has recorded, whose kept copies are lost too, now also gets that notice; `verify` still counts its recorded deletions as lost. A member that was leaving when it fell silent, or that a running notary of aa26e3ce saw dropped, still fails the fetch, which says that it cannot tell.
 - **Tests.** `TestMemberLostInARecoveryIsNoLostLeave` and `TestNotaryLogsNoDepartureOfAMemberLostInARecovery`, which both failed before.
+- **The first limit is an open bug.** Another such model showed it on real processes, in 2 of 2 runs: a member left while all notaries were down, its kept copies were removed, and the network was recovered. The fetch and both strict verifiers exited 0 with about 110 deletions missing. At 702b80dc the fetch exits 1.
+  No fix was tried, because the fetch has the same inputs as for a silent member: an old marker, a last active entry, and no record or copy. It must fail for both or for neither. The fix stays, since any recovery with a silent member failed every later fetch into an earlier directory, and a dishonest member hides as much by staying away.
+  The notice now names this cause. `TestKnownBugRecoveryHidesAnUnrecordedLeave` shows the bug.

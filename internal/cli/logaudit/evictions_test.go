@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/storage/networklog"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 func TestDepartureThatNoNotaryHasRecordedIsNoEviction(t *testing.T) {
@@ -84,4 +86,23 @@ func TestMemberLostInARecoveryIsNoLostLeave(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The member has left while the notary was down, and no member keeps its log.
+func TestKnownBugRecoveryHidesAnUnrecordedLeave(t *testing.T) {
+	directory, leaver := t.TempDir(), client.Member{Position: silentPruner.Position, State: client.StateDeparted}
+	notaryStates := []networklog.State{networklog.StateActive}
+	writeFile(t, filepath.Join(directory, marker{kind: markerPending, position: leaver.Position}.formatName()), nil)
+	if _, reported := newChangingNetwork(notaryStates, leaver).fetchInto(t, directory); !errors.Is(reported, errNoLastLeave) {
+		t.Fatalf("before the recovery the fetch reported %v, expected %v", reported, errNoLastLeave)
+	}
+	recovered := newChangingNetwork(notaryStates)
+	recovered.members[0].Incarnation = identity.Generation(1).GetFounderIncarnation()
+	var symptom error
+	if census, reported := recovered.fetchInto(t, directory); reported == nil && len(census.Outdated) == 1 {
+		symptom = errors.New("the fetch gives only a notice for the leaver's missing log")
+	} else if !errors.Is(reported, errNoLastLeave) {
+		t.Fatalf("the fetch returned %+v and reported %v, expected a notice or %v", census, reported, errNoLastLeave)
+	}
+	knownbug.Expect(t, "k157-retired-eviction", symptom)
 }

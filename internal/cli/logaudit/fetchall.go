@@ -52,7 +52,8 @@ type Census struct {
 	NotaryCount int
 	// AbsentCount is the departed members whose logs no member keeps: they were evicted or handed over none, or the copies have expired or are lost.
 	AbsentCount int
-	// Outdated has the evicted or revoked nodes that did not answer, and whose logs are in the mirror or are kept from an earlier leave. Their later deletions are only on their disks.
+	// Outdated has the nodes that were evicted, revoked or dropped by a recovery and did not answer, and whose logs are in the mirror or are kept from an earlier leave.
+	// Their later deletions are only on their disks.
 	Outdated []placement.Position
 	// Unconfirmed has the nodes that were not asked, because the gateway lacks them and too few members have their evictions.
 	Unconfirmed []placement.Position
