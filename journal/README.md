@@ -275,6 +275,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K72: churn on 1,000 nodes, and on few cores (open)](bugs/k72-wide-churn.md)
 - [K73: late pruning and late convergence](bugs/k73-late-pruning.md)
 - [K74: missing keys get 503 until a revocation](bugs/k74-undecided-cells.md)
+- [A complete sample kept a comparison in a busy loop](bugs/complete-sample-spins-a-comparison.md)
 - [K75: exemptions of the simulator were wider than their arguments](bugs/k75-exemptions.md)
 - [K76, the transport's part: one host could use up a node's sockets and buffers](bugs/k76-outsiders-and-limits.md)
 - [K76: behind a proxy without a token, anyone could write](bugs/k76-proxy-without-token.md)

@@ -260,6 +260,10 @@ Models that did not write the changes judged them.
 | "report omits nearby evictions" also empties the eviction index (38c969ee) | As strict. Reports read only that index, the script is unchanged, and the old edit has a detector of its own. |
 | "cataloged end never advances" and "record after the cataloged end counts as cataloged" (885dd45e) | As strict. The edits and assertions are unchanged. The tests only remove `ends`, which reports the same loss without the catalog, and the case that keeps it remains. |
 | Three tests require the footers an hour later (471e5e66); the pause of the restored founders (938ddc9d) | Stricter; as strict. The first only adds assertions. The second moves a pause from a shared helper to the one caller that needs it. |
+| d0869d5b restores the revocation in the recovery's test, and the leave with pushes | Stricter |
+| a78bab50: an alarm's faulty holders include the members within its cell | **Looser,** only on a ring with at most 7 staying members. It agrees with P2 for some key of that cell, although not for each. |
+| a78bab50: the simulated operator reads the alarms again | **Looser:** an alarm that rises later is excused too, on the same conditions. The retry of `acceptOldLosses` did not check those again, and now does. |
+| a78bab50: `campaign.sh` counts failed seeds with batches | Stricter |
 
 ## Audits and mutations, at 8e5bbf6e
 

@@ -48,3 +48,5 @@ Each was replayed at a commit where it fails, with a log of every verdict. None 
 | 400988, with batches | [An earlier crash of a displaced member](../bugs/k74-undecided-cells.md#what-the-baseline-did-not-decide) | The same |
 
 `campaign.sh` printed a failure of `TestSeedsWithBatches`, but neither named its seed nor failed. It now does both.
+
+Of 7,400 later fresh seeds, 11001327 had the whole-ring miscount. 31001536 still fails: a member is destroyed while 3 others and a newcomer return from evictions, as in `TestKnownBugReturnersBesideADestroyedMember`, and the check does not count a newcomer's eviction as a fault.

@@ -162,6 +162,7 @@ func (c *comparison) run() voting.Outcome {
 			members, c.hasAskedNearby = slices.Concat(c.localState.ListNearby(c.cell.Range.First, nil), c.localState.ListNearby(c.cell.Range.Last, nil)), true
 			c.findDistant(voting.FallbackSearchRadius)
 		}
+		c.sample = nil // A complete sample would keep askMembers from asking them, although the verdict needs more.
 		verdict = c.askMembers(members, nil)
 	}
 	if c.needsCheckpoints(verdict) && c.isGroupCurrent() {

@@ -93,7 +93,11 @@ func (s *simulation) acceptOldLosses() {
 	}
 	if !isNamed && len(alarmed) == 0 {
 		if isRemedyWithheld && s.oldEvictions != nil {
-			s.scheduler.After(time.Second, s.acceptOldLosses)
+			s.scheduler.After(time.Second, func() {
+				if s.describeUnexcusedAlarm() == "" {
+					s.acceptOldLosses()
+				}
+			})
 		}
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
 // recoverWithLedger runs "fenwick network recover" through entry with a ledger of admitted, and returns the snapshot.
@@ -99,5 +100,23 @@ func TestRecoveryFindsMembersThatJoinedAfterASnapshot(t *testing.T) {
 		f.require(len(snapshot.Others) == 0, "%d running members are no founders", len(snapshot.Others))
 		f.checkConvergence()
 		f.requireReads(f.members[0], saved.Key, 0, nil)
+	})
+}
+
+// The joiner's sample is complete, but its verdict is not, because it still waits for the unlisted members.
+func TestJoinerWithoutTheDeclaredLossFinishesItsComparisons(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", guardMemberCount, func(f *guardFixture) {
+		f.round.declaresSilentLoss = true
+		snapshot := f.recoverWithLedger(f.nearest[0], f.members, authority.RecoveryOptions{IsForced: true})
+		f.sleep(f.networkFile.LeaseDuration())
+		f.acceptSilentLoss(f.nearest[0], snapshot, identity.UnlistedPosition)
+		f.checkConvergence()
+		newcomer := f.admitAtKey()
+		f.replaceReplies(wire.MethodFetchStatements, newcomer, wire.Encode(wire.StatusOK, &wire.FetchStatementsReply{}))
+		f.startNode(newcomer)
+		f.sleep(f.networkFile.DepartureTimeout())
+		f.removeFilters()
+		f.checkConvergence()
 	})
 }
