@@ -540,6 +540,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K137, first half: a paused process reported a failed disk](bugs/k137-pause-counts-as-failed-disk.md)
 - [K138: a node without a table named the founders as former holders](bugs/k138-newcomer-names-the-founders.md)
 - [K139: a member that had lost the record of its return revived an old loss](bugs/k139-restored-returner-revives-a-loss.md)
+- [A clean restart with one member missing raised a lasting loss alarm (partly open)](bugs/clean-restart-raises-a-loss-alarm.md)
+- [A rolling restart kept a destroyed member from being evicted (partly open)](bugs/rolling-restart-prevents-an-eviction.md)
 - [K140: SIGTERM during heavy uploads was an unclean stop](bugs/k140-stop-under-load-is-unclean.md)
 - [Partly open: K141, an undecided cell stopped retirement everywhere](bugs/k141-undecided-cell-stops-retirement.md)
 - [K142: a clean restart after pruning read the store again](bugs/k142-restart-after-pruning-rereads.md)

@@ -77,7 +77,7 @@ Heartbeats rose from 2,977 to 4,535 and from 7,467 to 9,142 for the first start.
 - **SIGKILL and power losses** stay suspect: see [K74](../bugs/k74-undecided-cells.md#after-clean-stops).
 - **A stop that outlasts the departure timeout** ends in an eviction, and a returner is suspect for another reason, which is in that entry too.
 - After a clean restart of a full group, 1 or 2 of its 6 full members still fetched a refused upload (3 seeds). They compared before the others were confirmed.
-- A start is not confirmed if a newcomer enlarges the panels of a network of under 17 first, or if the previous process was stopped before its own confirmation.
+- A start is not confirmed if a newcomer enlarges the panels of a network of under 17 first. A process that is stopped before its own confirmation now [passes on its claim](../bugs/clean-restart-raises-a-loss-alarm.md).
   With a permanent loss and a restart of all forced into every round, 79 of 100 seeds need a revocation after crashes, and 15 after SIGTERM. Most of those 15 also have crashes or joins.
 
 **A return to the original directory is the same case.** A rename changes neither the inode nor the change time of the table file. 9 processes ran on copies and stored records, and 8 then got their original directories back by `mv`. All 8 started clean, and 64 of 64 records of the stopped ninth got 404. With `membership/stopped` deleted first, all got 503.

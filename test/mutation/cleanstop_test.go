@@ -6,6 +6,9 @@ func init() {
 	byDisk := func(name string) detector {
 		return detectByTest("testing/sim", "TestOnlyTheLastSealedDiskIsIntact/"+name)
 	}
+	bySilence := func(name string) detector {
+		return detectByTest("testing/sim", "TestSealedSilenceCountsOnlyForTheLatestDisk/"+name)
+	}
 	byLedger := detectByTest("rules/voting", "TestConfirmedRestartReportsWhatALapseDoes")
 	byStop := detectByTest("testing/sim", "TestStoppedNodeNeitherVotesNorGrants")
 	registerMutations("clean stop", []mutation{
@@ -22,6 +25,21 @@ func init() {
 		{"a witness has not heard its own panel", byModel("witness"), []edit{{rules, " || t.leasedRoundCount == 0", ""}}},
 		{"a refuted witness keeps its knowledge", byModel("witness"), []edit{{rules, "nil, false, t.witness.selectOwn()", "nil, false, t.witness"}}},
 		{"a seal passes on unconfirmed knowledge", byModel("witness"), []edit{{rules, "\tif t.IsPending() {", "\tif false {"}}},
+		{"an early stop passes on knowledge without its claim", byModel("restarting witness"), []edit{
+			{rules, "seal := *t.claim\n", "seal := *t.claim\nseal.ProcessID = processID\n"},
+		}},
+		{"a claim with intermediate processes hides all", byModel("early stops and subject"), []edit{
+			{witness, "subject.removeProcess(intermediateID)", "subject.removeProcess(intermediateID)\nif len(subject.ProcessIDs) > 1 {\nsubject.removeProcess(subject.ProcessIDs[len(subject.ProcessIDs)-1])\n}"},
+		}},
+		{"an early stop seals its suspicion", byDisk("early stop"), []edit{{sealer, "ledger.ConfirmSeal()\n", "\n"}}},
+		{"no heartbeats follow the growth of panels", detectByTest("testing/sim", "TestCleanRestartAfterAJoinRaisesNoAlarm"), []edit{
+			{sealer, "previous.ActiveCount > quorum.PanelSize", "previous.ActiveCount > quorum.PanelSize || true"},
+		}},
+		{"sealed silence replaces the wait for earlier grants", bySilence("clean restart"), []edit{{"rules/lease/holder.go", "h.LeaseDuration*16/15", "h.LeaseDuration/2"}}},
+		{"sealed silence outlasts a heartbeat", bySilence("heartbeat after the restart"), []edit{
+			{"protocol/membership/grantor.go", "known.LastHeardAt, known.SealedSilence = now, 0", "known.LastHeardAt = now"},
+		}},
+		{"sealed silence of a restored disk counts", bySilence("backup from before a grant"), []edit{{"protocol/membership/lease.go", " || !l.sealer.restarts.IsConfirmed()", ""}}},
 		{"a displaced witness remembers", byModel("panel"), []edit{{rules, " || !isOnPanel(known.Position)", ""}}},
 		{"a witness remembers although its panel has grown", byModel("panel"), []edit{{rules, "panelSize > t.witness.PanelSize", "false"}}},
 		{"a witness without a lease confirms", byModel("eviction"), []edit{{rules, "!hasLease || ", ""}}},

@@ -18,7 +18,7 @@ func init() {
 			{"protocol/membership/lease.go", ", round.SentAt.Add(", ", l.runtime.Now().Add("},
 		}},
 		{"eviction vote despite a recent heartbeat", detectByTest("testing/sim", "TestEvictionVotePreconditions/silence for the departure timeout"), []edit{
-			{"protocol/membership/evictionvote.go", "MeasureSilence(known.LastHeardAt,", "MeasureSilence(0,"},
+			{"protocol/membership/lease.go", "MeasureSilence(known.LastHeardAt,", "MeasureSilence(0,"},
 		}},
 		{"eviction vote without a lease", detectByTest("testing/sim", "TestEvictionVotePreconditions/signer has a lease"), []edit{
 			{"protocol/membership/evictionvote.go", "HasLease: localState.HasLease(now)", "HasLease: true"},

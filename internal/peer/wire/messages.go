@@ -38,6 +38,8 @@ type Heartbeat struct {
 	PredecessorID, EarlierID uint64
 	// HangDuration qualifies DiskFailed, as in lease.DiskReport.
 	HangDuration time.Duration
+	// IntermediateIDs belongs to the cleanstop.Claim. A node that skips it refutes the claim if it has heard one of those processes.
+	IntermediateIDs []uint64
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -59,7 +59,7 @@ func assembleService(config Config) *Service {
 		getStoredBytes: config.GetStoredBytes,
 	}
 	*views = viewBuilder{
-		nodeContext: node, confirmation: confirmation, directory: directory, publisher: publisher, ledgers: ledgers,
+		nodeContext: node, confirmation: confirmation, directory: directory, publisher: publisher, ledgers: ledgers, sealer: sealer,
 		viewSignal: runtime.NewSignal(),
 	}
 	*merger = recordMerger{

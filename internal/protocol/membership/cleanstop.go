@@ -2,6 +2,7 @@ package membership
 
 import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
@@ -68,6 +69,11 @@ func (s *Sealer) load(state *statefile.State, view *View, ledger *voting.Ledger)
 	case state.Seal != nil && s.directory.tableState == lifecycle.TableEstablished && isSealed(s.state.tableFile):
 		s.loaded = &state.Seal.Process
 		ledger.RestoreSealed(state.Seal.Ledger, s.ledgers.getHolderExpiry())
+		for _, silence := range state.Seal.Silences {
+			if known := s.directory.table.FindEntry(silence.Member.Position); known != nil && getMemberID(known.Member) == silence.Member {
+				known.SealedSilence = silence.Duration
+			}
+		}
 	}
 	return nil
 }
@@ -125,10 +131,25 @@ func (s *Sealer) buildSeal(localState *LocalState) *statefile.Seal {
 	if s.finalStore == nil || !localState.Self.IsPresent() {
 		return nil
 	}
-	return &statefile.Seal{
-		Process: s.restarts.BuildSeal(s.processID, s.finalStore.Keys, s.leases.holder.Basis.Panel),
-		Ledger:  localState.Ledger.Seal(localState.Retained, s.finalStore.Lacking),
+	ledger := localState.Ledger
+	if s.restarts.PassesOnClaim() { // The next process is suspect until the same claim is confirmed.
+		ledger.ConfirmSeal()
 	}
+	return &statefile.Seal{
+		Process:  s.restarts.BuildSeal(s.processID, s.finalStore.Keys, s.leases.holder.Basis.Panel),
+		Ledger:   ledger.Seal(localState.Retained, s.finalStore.Lacking),
+		Silences: s.listSilences(),
+	}
+}
+
+// listSilences requires mutex.
+func (s *Sealer) listSilences() (silences []statefile.Silence) {
+	for _, grantee := range s.leases.grants.grantor.Grantees {
+		if known := s.directory.table.FindEntry(grantee.Position); known != nil {
+			silences = append(silences, statefile.Silence{Member: getMemberID(known.Member), Duration: s.leases.measureSilence(known, s.runtime.Now())})
+		}
+	}
+	return silences
 }
 
 // dropClaim is for a node whose disk may be older than its last process. The caller holds mutex.
@@ -148,6 +169,19 @@ func (s *Sealer) updatePanels() {
 func (s *Sealer) updatePanelsLocked() {
 	view := s.publisher.GetLocalState().View
 	s.restarts.UpdatePanels(len(view.ListPanel(s.position)), view.IsOnPanel)
+}
+
+// noteView follows the replacement of the view previous. If panels have grown, every witness forgets its subjects,
+// so the node sends its own witnesses new heartbeats. The caller holds mutex.
+func (s *Sealer) noteView(previous *View) {
+	if previous.ActiveCount > quorum.PanelSize {
+		return
+	}
+	view := s.publisher.GetLocalState().View
+	if view.ActiveCount > previous.ActiveCount || len(view.ListPanel(s.position)) > len(previous.ListPanel(s.position)) {
+		s.publisher.updateLocalState(func(localState *LocalState) { localState.panelsGrewAt = s.runtime.Now() })
+		s.publisher.heartbeatSignal.Notify()
+	}
 }
 
 // addTestimony requires mutex.

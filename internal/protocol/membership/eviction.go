@@ -75,7 +75,7 @@ func (c *evictionCollector) update(silent []*identity.Member) {
 		at, found := c.dueAt[member.Position()]
 		switch {
 		case !found:
-			at = attemptTime{earliest: now.Add(timeout), delayPermille: sched.DrawInt(c.runtime, 1000)}
+			at = attemptTime{earliest: now.Add(timeout - c.getSealedSilence(member)), delayPermille: sched.DrawInt(c.runtime, 1000)}
 		case slices.Contains(polled, member.Position()) && at.yieldCount < maxYieldCount:
 			at.earliest, at.yieldCount = max(at.earliest, now.Add(timeout/4)), at.yieldCount+1
 		case at.isDue(now, timeout, congestion):
@@ -89,6 +89,12 @@ func (c *evictionCollector) update(silent []*identity.Member) {
 			c.startAttempt(position)
 		}
 	}
+}
+
+func (c *evictionCollector) getSealedSilence(member *identity.Member) time.Duration {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.leases.getSealedSilence(c.leases.directory.table.FindEntry(member.Position()))
 }
 
 // startAttempt does nothing while the previous attempt for position is running.

@@ -91,7 +91,7 @@ func (v *evictionVoter) decideEviction(collectorKey identity.PublicKey, request 
 	v.views.flushView() // A vote must not be forgotten because the view lacks its subject.
 	localState, now, grantor := v.publisher.GetLocalState(), v.runtime.Now(), &v.grants.grantor
 	signer := lease.Signer{
-		HasLease: localState.HasLease(now), IsOnPanel: localState.IsOnPanel(request.Position), Silence: v.leases.holder.MeasureSilence(known.LastHeardAt, now),
+		HasLease: localState.HasLease(now), IsOnPanel: localState.IsOnPanel(request.Position), Silence: v.leases.measureSilence(known, now),
 		IsAbstaining: localState.IsActivationUnconfirmed || now < v.confirmation.abstainingUntil,
 	}
 	hasVoted := grantor.HasVoted(getMemberID(known.Member))

@@ -103,13 +103,13 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 		g.recordGrantee(request)
 		g.voter.exits.NoteHeartbeat(request.Sender.Position(), now)
 		if position := request.Sender.Position(); g.grantor.FindGrantee(position) != nil {
-			claim := cleanstop.Claim{PredecessorID: request.PredecessorID, EarlierID: request.EarlierID}
+			claim := cleanstop.Claim{PredecessorID: request.PredecessorID, EarlierID: request.EarlierID, IntermediateIDs: request.IntermediateIDs}
 			reply.Testimony = uint8(g.sealer.restarts.AddHeartbeat(position, request.ProcessID, claim, reply.Leased))
 		}
 		reply.IsInterleaved, known.ProcessID = known.ProcessID != 0 && known.ProcessID != request.ProcessID, request.ProcessID
 		isFit := isDiskFit && g.features.allowsBuild(request.MaxFeatureLevel) && g.checkNotVoid(known.Member, nil) == nil
 		if known.Member.IsPresent() && known.Member.Incarnation == request.Sender.Incarnation && isFit && !g.directory.table.IsKeyRevoked(senderKey) {
-			known.LastHeardAt = now
+			known.LastHeardAt, known.SealedSilence = now, 0
 			reply.EvictionSigned = g.grantor.HasVoted(getMemberID(known.Member))
 			reply.Granted = !reply.EvictionSigned && !localState.IsActivationUnconfirmed && g.directory.tableState.AllowsLeases() && !g.sealer.isStopped
 		}

@@ -108,6 +108,9 @@ func (h *heartbeater) run() {
 			if backoff.Reset(); !localState.HasSupport(now) || localState.IsAwaitingTestimony { // The delay doubles with each round.
 				interval = min(interval, now.Sub(localState.LeasedAt)+firstRetryInterval+h.client.GetRetryDelay())
 			}
+			if localState.hasNewPanels(now, h.network) {
+				interval = min(interval, now.Sub(localState.panelsGrewAt)+firstRetryInterval+h.client.GetRetryDelay())
+			}
 		} else {
 			interval = backoff.NextDelay() + min(h.client.GetRetryDelay(), h.network.LeaseDuration()) // A longer silence could end in an eviction.
 		}
@@ -175,7 +178,7 @@ func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (sil
 	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !localState.HasSupport(sentAt) || isSupportEnding || localState.IsAwaitingTestimony {
 		return nil, false
 	}
-	if h.tableSync.isDue() {
+	if h.tableSync.isDue() || localState.hasNewPanels(sentAt, h.network) {
 		return nil, false
 	}
 	h.partialIndex++
@@ -213,7 +216,7 @@ func (h *heartbeater) buildRequest(self *identity.Member, panel []*identity.Memb
 	claim, disk := h.sealer.getClaim(), h.buildDiskReport()
 	return wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
 		Sender: *self, DiskFailed: disk.IsFailed, HangDuration: disk.HangDuration, PanelSize: uint8(len(panel)), ProcessID: h.processID,
-		PredecessorID: claim.PredecessorID, EarlierID: claim.EarlierID,
+		PredecessorID: claim.PredecessorID, EarlierID: claim.EarlierID, IntermediateIDs: claim.IntermediateIDs,
 		RevocationDigest: h.grants.getRevocationDigest(), FullDigest: h.directory.computeFullDigest(), NotaryDigest: h.notaries.ComputeDigest(), MaxFeatureLevel: h.features.maxLevel,
 	})
 }

@@ -2,12 +2,14 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
@@ -202,6 +204,19 @@ func (l *leaseHolder) checkForDuplicate() {
 	if l.own.repairSelf() {
 		l.views.publishView()
 	}
+}
+
+// measureSilence returns lease.Signer.Silence for the member of known. The caller holds mutex.
+func (l *leaseHolder) measureSilence(known *membertable.Entry, now sched.Instant) time.Duration {
+	return l.holder.MeasureSilence(known.LastHeardAt, now) + l.getSealedSilence(known)
+}
+
+// getSealedSilence returns the silence before this process that counts for known, which may be nil. The caller holds mutex.
+func (l *leaseHolder) getSealedSilence(known *membertable.Entry) time.Duration {
+	if known == nil || !l.sealer.restarts.IsConfirmed() { // A restored disk may predate a heartbeat.
+		return 0
+	}
+	return l.holder.LimitSealedSilence(known.SealedSilence, l.network.DepartureTimeout())
 }
 
 func (l *leaseHolder) notePanelReached(sentAt sched.Instant) {

@@ -54,6 +54,14 @@ type LocalState struct {
 	hasLostTable bool
 	// hasLapsed is true once a lease of this process has lapsed.
 	hasLapsed bool
+	// panelsGrewAt is the time of the last view with larger panels, or zero.
+	panelsGrewAt sched.Instant
+}
+
+// hasNewPanels reports whether panels have grown within a heartbeat interval before now. The node then repeats full rounds
+// with a doubling delay, because each witness forgets it only when that saves the new view.
+func (s *LocalState) hasNewPanels(now sched.Instant, network *identity.Network) bool {
+	return s.panelsGrewAt != 0 && now.Sub(s.panelsGrewAt) < getHeartbeatInterval(network)
 }
 
 // IsConfirmed reports whether enough members have saved the node's take-overs and its activation.

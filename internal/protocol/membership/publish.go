@@ -39,6 +39,7 @@ type viewBuilder struct {
 	directory    *memberDirectory
 	publisher    *localStatePublisher
 	ledgers      *ledgerUpdater
+	sealer       *Sealer
 
 	viewSignal sched.Signal
 	// viewMutex precedes mutex. It keeps all but one call of publishVersion out of its queue.
@@ -103,7 +104,7 @@ func (b *viewBuilder) publishViewWith(stale record.RangeSet) {
 
 // applyViewChange publishes change.next in place of change.previous. The caller holds mutex.
 func (b *viewBuilder) applyViewChange(change *viewChange, stale record.RangeSet) {
-	view := change.Next
+	previous, view := b.publisher.GetLocalState().View, change.Next
 	hasUnseenDeparture := b.unseenVersion > b.viewVersion || view.GetSnapshot().Marker != b.publisher.GetLocalState().GetSnapshot().Marker
 	b.viewVersion, b.departures = change.version, b.departures[len(change.Departures):]
 	if b.publishedAt = b.runtime.Now(); b.viewVersion == b.tableVersion {
@@ -121,6 +122,7 @@ func (b *viewBuilder) applyViewChange(change *viewChange, stale record.RangeSet)
 			localState.LeaseExpiry = 0
 		}
 	})
+	b.sealer.noteView(previous)
 	if hasUnseenDeparture || len(change.NearbyDepartures) > 0 {
 		b.publisher.coverageSignal.Notify()
 	}

@@ -4,7 +4,8 @@
 // A stopping process writes a Seal. The next one claims to be its direct successor, and the members of the panel testify.
 //
 // Invariants:
-//   - A confirmed process has the key set of its predecessor, and no process between the two has held a lease.
+//   - A confirmed process has the key set of the seal that it has opened. No process since its predecessor has held a lease,
+//     apart from those that have passed the claim on to it, each with its keys.
 //   - A witness confirms a succession only if it knows every process to which it has granted a lease since the predecessor.
 //
 // The caller grants and takes no lease after Stop, and durably invalidates a seal before its successor does either.
@@ -25,6 +26,7 @@ type KeyDigest [32]byte
 
 // Seal is the final state of a process.
 type Seal struct {
+	// ProcessID, Panel and PredecessorID are those of the opened seal if the process has passed on its claim.
 	ProcessID uint64    `cbor:"1,keyasint"`
 	Keys      KeyDigest `cbor:"2,keyasint"`
 	// Panel is that of the node's last lease.
@@ -32,11 +34,20 @@ type Seal struct {
 	Witness Witness          `cbor:"4,keyasint"`
 	// PredecessorID is that of the process's own Claim.
 	PredecessorID uint64 `cbor:"5,keyasint"`
+	// IntermediateIDs has the processes since ProcessID that have passed on their claim.
+	IntermediateIDs []uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Claim names the process whose seal another has opened, and that one's predecessor. Either is zero if there is none.
 // A witness that a short process has not reached still remembers the earlier one.
-type Claim struct{ PredecessorID, EarlierID uint64 }
+type Claim struct {
+	PredecessorID, EarlierID uint64
+	// IntermediateIDs is that of the seal. The claimant continues those processes, so they do not refute it.
+	IntermediateIDs []uint64
+}
+
+// maxIntermediateCount bounds the size of a heartbeat.
+const maxIntermediateCount = 8
 
 // firstStartID stands for the predecessor of a founder's first process. No process has it.
 const firstStartID = math.MaxUint64
@@ -82,11 +93,14 @@ func (t *Tracker) GetClaim() Claim {
 	if t.claim == nil {
 		return Claim{}
 	}
-	return Claim{PredecessorID: t.claim.ProcessID, EarlierID: t.claim.PredecessorID}
+	return Claim{PredecessorID: t.claim.ProcessID, EarlierID: t.claim.PredecessorID, IntermediateIDs: t.claim.IntermediateIDs}
 }
 
 // IsPending reports whether the claim is neither confirmed nor refuted.
 func (t *Tracker) IsPending() bool { return t.claim != nil && !t.isConfirmed }
+
+// IsConfirmed reports whether the panel has confirmed the claim, and no member has refuted it.
+func (t *Tracker) IsConfirmed() bool { return t.isConfirmed }
 
 // IsAwaited reports whether the claim is pending, and likely to be decided by the next rounds.
 func (t *Tracker) IsAwaited() bool { return t.IsPending() && t.leasedRoundCount < maxAwaitedRoundCount }
@@ -142,9 +156,21 @@ func (t *Tracker) UpdatePanels(panelSize int, isOnPanel func(subject placement.P
 	})
 }
 
-// BuildSeal returns the seal of the process with processID. It passes on no inherited knowledge that is unconfirmed.
+// PassesOnClaim reports whether BuildSeal leaves the decision of the pending claim to the next process.
+// A confirmation of that one then also holds for this one.
+func (t *Tracker) PassesOnClaim() bool {
+	return t.IsAwaited() && len(t.claim.IntermediateIDs) < maxIntermediateCount
+}
+
+// BuildSeal returns the seal of the process with processID. It passes on unconfirmed inherited knowledge only with the claim
+// whose refutation would void it.
 func (t *Tracker) BuildSeal(processID uint64, keys KeyDigest, panel []lease.MemberID) Seal {
 	witness := t.witness.inherit()
+	if t.PassesOnClaim() {
+		seal := *t.claim
+		seal.Keys, seal.Witness, seal.IntermediateIDs = keys, witness, append(slices.Clip(seal.IntermediateIDs), processID)
+		return seal
+	}
 	if t.IsPending() {
 		witness = t.witness.selectOwn()
 	}

@@ -144,8 +144,10 @@ func appendValue(encoded []byte, value reflect.Value) []byte {
 	return encoded
 }
 
-func (m *model) stopCleanly(index int) {
+// stopCleanly seals a member, which has run for leasedRoundCount rounds with a lease.
+func (m *model) stopCleanly(index, leasedRoundCount int) {
 	member := &m.members[index]
+	member.tracker.leasedRoundCount = leasedRoundCount
 	var panel []lease.MemberID
 	for _, witnessIndex := range m.panel {
 		panel = append(panel, m.getMemberID(witnessIndex))
@@ -192,7 +194,7 @@ func (m *model) sendHeartbeats(indexes ...int) {
 		subject.tracker.AddTestimony(m.getMemberID(index), testimony)
 	}
 	subject.hasLease = subject.hasLease || grantCount >= quorum.OverOneThird(len(m.panel))
-	// A process that was not confirmed has sealed its suspicion, so only the records since the claimed process matter.
+	// A process that was not confirmed has sealed its suspicion or passed on its claim, so only the records since the claimed process matter.
 	isConfirmed := subject.tracker.FinishRound(subject.hasLease)
 	if isConfirmed && (m.votes&^subject.disk.records)>>getSequence(subject.tracker.GetClaim().PredecessorID) != 0 {
 		m.violation = fmt.Sprintf("process %d is confirmed with the records %b, expected %b", subject.processID, subject.disk.records, m.votes)
@@ -226,9 +228,14 @@ type modelAction struct {
 	apply func(*model)
 }
 
-func restartCleanly(index int) func(*model) {
+func restartCleanly(index int) func(*model) { return restartAfterRounds(index, maxAwaitedRoundCount) }
+
+// restartEarly passes on a pending claim.
+func restartEarly(index int) func(*model) { return restartAfterRounds(index, 0) }
+
+func restartAfterRounds(index, leasedRoundCount int) func(*model) {
 	return func(m *model) {
-		m.stopCleanly(index)
+		m.stopCleanly(index, leasedRoundCount)
 		m.members[index].backup = m.members[index].disk
 		m.start(index)
 	}
@@ -253,11 +260,16 @@ var subjectActions = []modelAction{
 	{"heartbeats to 3", func(m *model) { m.sendHeartbeats(3) }},
 }
 
+var earlyStopActions = []modelAction{
+	{"stop the subject early, back it up and start it", restartEarly(subjectIndex)},
+	{"stop 1 early, back it up and start it", restartEarly(faultyIndex)},
+}
+
 var faultActions = map[string][]modelAction{
 	"subject": {
 		{"crash the subject", func(m *model) { m.start(subjectIndex) }},
 		{"stop the subject, restore only its store and start it", func(m *model) {
-			m.stopCleanly(subjectIndex)
+			m.stopCleanly(subjectIndex, maxAwaitedRoundCount)
 			m.members[subjectIndex].disk.records = m.members[subjectIndex].backup.records
 			m.start(subjectIndex)
 		}},
@@ -268,6 +280,11 @@ var faultActions = map[string][]modelAction{
 		{"crash 1", func(m *model) { m.start(faultyIndex) }},
 		{"1 gets a lease", func(m *model) { m.acquireLease(faultyIndex) }},
 		{"1 gets a lease before its round has ended", func(m *model) { m.members[faultyIndex].hasLease = true }},
+	},
+	"restarting witness": { // The shortest counterexample of its guard has 6 actions.
+		{"stop 1 early, back it up and start it", restartEarly(faultyIndex)},
+		{"restore 1", restoreBackup(faultyIndex)},
+		{"1 gets a lease", func(m *model) { m.acquireLease(faultyIndex) }},
 	},
 	"snapshots": {
 		{"stop 1, back it up and start it", restartCleanly(faultyIndex)},
@@ -337,6 +354,10 @@ func TestEveryHistory(t *testing.T) {
 			t.Parallel()
 			t.Logf("%d states", searchHistories(t, slices.Concat(subjectActions, actions), *searchDepth))
 		})
+		t.Run("early stops and "+name, func(t *testing.T) { // At the full depth they triple the duration.
+			t.Parallel()
+			t.Logf("%d states", searchHistories(t, slices.Concat(subjectActions, actions, earlyStopActions), *searchDepth-1))
+		})
 	}
 }
 
@@ -355,6 +376,24 @@ func TestRestartOfEveryMemberIsConfirmed(t *testing.T) {
 		}
 		if m.sendHeartbeats(1, 2); !subject.isConfirmed || m.violation != "" {
 			t.Fatalf("isConfirmed = %t with the violation %q, expected true and none", subject.isConfirmed, m.violation)
+		}
+	}
+}
+
+func TestClaimOutlastsEarlyStops(t *testing.T) {
+	for _, stopCount := range []int{1, maxIntermediateCount, maxIntermediateCount + 1} {
+		m := newModel()
+		subject := &m.members[subjectIndex]
+		sealedID := subject.processID
+		restartCleanly(subjectIndex)(m)
+		for range stopCount {
+			m.sendHeartbeats(1)
+			restartEarly(subjectIndex)(m)
+		}
+		m.sendHeartbeats(1, 2)
+		actual, expected := subject.tracker.isConfirmed && subject.tracker.GetClaim().PredecessorID == sealedID, stopCount <= maxIntermediateCount
+		if actual != expected {
+			t.Errorf("after %d early stops, the confirmation of the first claim is %t, expected %t", stopCount, actual, expected)
 		}
 	}
 }

@@ -42,6 +42,9 @@ func (w *Witness) addHeartbeat(position placement.Position, processID uint64, cl
 		index, w.Subjects = len(w.Subjects), append(w.Subjects, Subject{Position: position})
 	}
 	subject := &w.Subjects[index]
+	for _, intermediateID := range claim.IntermediateIDs { // processID refutes every claim that they would.
+		subject.removeProcess(intermediateID)
+	}
 	subject.moveToEnd(processID)
 	earlierIDs := subject.ProcessIDs[:len(subject.ProcessIDs)-1]
 	if len(earlierIDs) == 0 || claim.PredecessorID == 0 {
@@ -58,11 +61,16 @@ func (w *Witness) addHeartbeat(position placement.Position, processID uint64, cl
 	return TestimonyNone
 }
 
-func (s *Subject) moveToEnd(processID uint64) {
-	if !slices.Contains(s.ProcessIDs[len(s.ProcessIDs)-s.ownCount:], processID) {
-		s.ownCount = min(s.ownCount+1, maxProcessCount)
+func (s *Subject) removeProcess(processID uint64) {
+	if slices.Contains(s.ProcessIDs[len(s.ProcessIDs)-s.ownCount:], processID) {
+		s.ownCount--
 	}
-	s.ProcessIDs = append(slices.DeleteFunc(s.ProcessIDs, func(known uint64) bool { return known == processID }), processID)
+	s.ProcessIDs = slices.DeleteFunc(s.ProcessIDs, func(known uint64) bool { return known == processID })
+}
+
+func (s *Subject) moveToEnd(processID uint64) {
+	s.removeProcess(processID)
+	s.ProcessIDs, s.ownCount = append(s.ProcessIDs, processID), min(s.ownCount+1, maxProcessCount)
 	s.ProcessIDs = slices.Delete(s.ProcessIDs, 0, max(len(s.ProcessIDs)-maxProcessCount, 0))
 }
 

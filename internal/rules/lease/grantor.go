@@ -56,7 +56,7 @@ type Signer struct {
 	// IsAbstaining holds from the signer's activation until a lease duration after its confirmation.
 	// Until then, leases may rest on the members that it displaced.
 	IsAbstaining bool
-	// Silence is the result of Holder.MeasureSilence for the subject.
+	// Silence is the result of Holder.MeasureSilence for the subject, plus that of Holder.LimitSealedSilence.
 	Silence time.Duration
 }
 

@@ -197,6 +197,13 @@ func (h *Holder) NotePanelReached(sentAt, now sched.Instant) {
 // IsReachingPanel reports whether a majority of the panel has answered within a lease duration before now.
 func (h *Holder) IsReachingPanel(now sched.Instant) bool { return now < h.reachingUntil }
 
+// LimitSealedSilence returns the part of sealed, the silence that the node's previous process had measured, that counts towards departureTimeout.
+// This process must measure the rest itself. That outlasts a lease on a clock that is 6% slower, so every grant of an earlier process has ended,
+// whether or not the seal knows of it.
+func (h *Holder) LimitSealedSilence(sealed, departureTimeout time.Duration) time.Duration {
+	return max(min(sealed, departureTimeout-h.LeaseDuration*16/15), 0)
+}
+
 // MeasureSilence returns for how long before now a member that was last heard at lastHeardAt has been silent while the node reached its own panel.
 // The time before the node's latest interruption counts once it has reached the panel again for half a lease, in which a running member sends
 // it a heartbeat. The result never exceeds the time since lastHeardAt.

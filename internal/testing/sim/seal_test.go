@@ -79,6 +79,17 @@ func (f *guardFixture) requireDiskAfterStart(m *member, expected voting.Disk) {
 	f.require(actual == expected, "%v reports Disk = %d, expected %d", m, actual, expected)
 }
 
+// stopBeforeTestimony starts members, and stops them cleanly after their panels have heard them. No reply reaches them. It removes all filters.
+func (s *simulation) stopBeforeTestimony(members ...*member) {
+	s.dropPackets(func(packet *simnet.Packet, _, receiver *member) bool {
+		return packet.Request != nil && slices.Contains(members, receiver)
+	})
+	s.restartAfter(0, members...)
+	s.sleep(s.networkFile.LeaseDuration() / 4)
+	s.stopCleanly(members...)
+	s.round.filters = nil
+}
+
 // copyDirectory replaces the files of directory on target by those on source.
 func copyDirectory(source, target *memfs.FS, directory string) {
 	for _, name := range listFiles(target, directory) {
@@ -141,6 +152,33 @@ func TestOnlyTheLastSealedDiskIsIntact(t *testing.T) {
 			f.stopNode(m, true)
 			f.removeFilters()
 		}, voting.DiskSuspect},
+		"early stop": {func(f *guardFixture, m *member) {
+			f.stopCleanly(m)
+			f.stopBeforeTestimony(m)
+		}, voting.DiskIntact},
+		"early stop after a crash": {func(f *guardFixture, m *member) {
+			f.stopNode(m, false)
+			f.stopBeforeTestimony(m)
+		}, voting.DiskSuspect},
+		"early stop after the seal of a suspect process": {func(f *guardFixture, m *member) {
+			f.stopNode(m, false)
+			f.requireDiskAfterStart(m, voting.DiskSuspect)
+			f.stopCleanly(m)
+			f.stopBeforeTestimony(m)
+		}, voting.DiskSuspect},
+		"early stop on a backup": {func(f *guardFixture, m *member) {
+			backups := f.backUpAtCleanStop([]*member{m})
+			runAndWrite(f)
+			f.restoreSnapshot(m, backups[0])
+			f.stopBeforeTestimony(m)
+		}, voting.DiskSuspect},
+		"backup of an early stop": {func(f *guardFixture, m *member) {
+			f.stopCleanly(m)
+			f.stopBeforeTestimony(m)
+			backups := f.backUpAtCleanStop([]*member{m})
+			runAndWrite(f)
+			f.restoreSnapshot(m, backups[0])
+		}, voting.DiskSuspect},
 		"clean stop of a suspect process": {func(f *guardFixture, m *member) {
 			f.stopNode(m, false)
 			f.requireDiskAfterStart(m, voting.DiskSuspect)
@@ -172,7 +210,7 @@ func TestStoppedNodeNeitherVotesNorGrants(t *testing.T) {
 
 // restoreSealedHolders leaves a record on one stopped member. Its other holders, and restoredCount further members,
 // return with backups from a clean stop of the whole network. Each of the remaining members restarts cleanly, crashes or runs on.
-func (s *simulation) restoreSealedHolders(memberCount, restoredCount int) {
+func (s *simulation) restoreSealedHolders(memberCount, restoredCount, earlyStopCount int) {
 	s.startNetworkAt(placement.SpreadPositions(memberCount), time.Minute)
 	group := s.members[:groupSize]
 	s.callThrough(group[0], s.writeRecord, s.createRecordNear(group))
@@ -197,6 +235,9 @@ func (s *simulation) restoreSealedHolders(memberCount, restoredCount int) {
 			s.stopCleanly(m)
 		}
 	}
+	for range earlyStopCount {
+		s.stopBeforeTestimony(restored...)
+	}
 	// A restore of all members that reach each other is outside the fault model, so one witness starts first.
 	others := s.selectMembers(func(m *member) bool { return m != holder })
 	s.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
@@ -213,7 +254,16 @@ func TestSealedBackupsDoNotHideAStoppedHolder(t *testing.T) {
 	t.Parallel()
 	for _, counts := range [][2]int{{8, 0}, {8, 1}, {12, 0}, {12, 5}, {17, 10}, {24, 0}, {24, 8}} {
 		runPlan(t, fmt.Sprintf("%d members, %d further backups", counts[0], counts[1]), 1, func(s *simulation, counts [2]int) {
-			s.restoreSealedHolders(counts[0], counts[1])
+			s.restoreSealedHolders(counts[0], counts[1], 0)
+		}, counts)
+	}
+}
+
+func TestEarlyStopsOfSealedBackupsDoNotHideAStoppedHolder(t *testing.T) {
+	t.Parallel()
+	for _, counts := range [][3]int{{8, 1, 1}, {12, 5, 1}, {12, 0, 2}, {17, 10, 4}} {
+		runPlan(t, fmt.Sprintf("%d members, %d further backups, %d early stops", counts[0], counts[1], counts[2]), 1, func(s *simulation, counts [3]int) {
+			s.restoreSealedHolders(counts[0], counts[1], counts[2])
 		}, counts)
 	}
 }

@@ -62,7 +62,9 @@ type Entry struct {
 	Version wire.Version
 	// LastHeardAt is when this node last had a heartbeat from the member, or learned this record.
 	LastHeardAt sched.Instant
-	StoredAt    time.Time
+	// SealedSilence is from the seal of the previous process. It is zero once LastHeardAt has changed.
+	SealedSilence time.Duration
+	StoredAt      time.Time
 	// ProcessID is from the latest heartbeat, or zero.
 	ProcessID uint64
 }

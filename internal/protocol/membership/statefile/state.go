@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -30,6 +31,15 @@ type AllowanceCharge struct {
 type Seal struct {
 	Process cleanstop.Seal `cbor:"1,keyasint"`
 	Ledger  voting.Sealed  `cbor:"2,keyasint"`
+	// Silences has the members on whose panels the node is. It is optional in version 5, like Process.IntermediateIDs: earlier readers skip both.
+	Silences []Silence `cbor:"3,keyasint,omitempty"`
+}
+
+// Silence is how long the node has had no heartbeat from Member, as in lease.Signer.
+type Silence struct {
+	_        struct{} `cbor:",toarray"`
+	Member   lease.MemberID
+	Duration time.Duration
 }
 
 // Acknowledgements has the revocations that each grantee is known to have. The member table has the revocations, but not their order.
