@@ -530,6 +530,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K124: a full node deleted records, freed nothing, and lost outcomes](bugs/k124-full-node-frees-nothing.md)
 - [K125: one hung disk delayed each confirmation by 14 s](bugs/k125-confirmation-waits-for-a-hung-disk.md)
 - [K126: the denylist leaked, and blocked unrelated entries](bugs/k126-denylist-leaks.md)
+- [A network on too few cores recovers slowly from many evictions](bugs/slow-recovery-on-scarce-cores.md)
 - [The allowance file, the token list and the prune log hung requests](bugs/remaining-files-hang-requests.md)
 - [K125, K127: the gateway's own files failed or hung unnoticed](bugs/k127-gateway-files-and-forwarded-ports.md)
 - [K128: valid archives were truncated, refused, or imported but not exportable](bugs/k128-imported-but-not-readable.md)
