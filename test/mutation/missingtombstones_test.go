@@ -45,7 +45,7 @@ func init() {
 		{"no member copies every table", detectBy("TestJoinsAfterAnOutageLeaveASourceOfTombstones"), []edit{
 			{"protocol/membership/missedactivations.go", "\t\th.copyEveryTable()\n", ""},
 		}},
-		{"a lost table is not reported", detectBy("TestEmptiedFounderReportsItsLostTable"), []edit{
+		{"a lost table is not reported", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
 			{"protocol/membership/service.go", " || s.tableState == lifecycle.TableLost", ""},
 		}},
 		{"a restored table is not reported", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
@@ -55,16 +55,34 @@ func init() {
 			{"protocol/membership/persist.go", " HasLostTable: localState.hasLostTable,", ""},
 		}},
 		{"some tables repair an outdated one", detectByTest("rules/lifecycle", "TestRepairNeedsEveryPresentTable"), []edit{
-			{"rules/lifecycle/history.go", "return !copied.Recent[member.Position()]", "return false"},
+			{"rules/lifecycle/history.go", "; !isCopied {", "; !isCopied && false {"},
 		}},
 		{"departed members hide no tombstone", detectByTest("rules/lifecycle", "TestRepairNeedsEveryPresentTable"), []edit{
-			{"rules/lifecycle/history.go", "if !slices.Contains(copied.Intact, position) {", "if !slices.Contains(copied.Intact, position) && copied.Recent[position] {"},
+			{"rules/lifecycle/history.go", "if !copied.Recent[position] && ", "if false && "},
 		}},
 		{"copied activations are not saved", detectBy("TestJoinsAfterAnOutageLeaveASourceOfTombstones"), []edit{
 			{"protocol/membership/persist.go", " CopiedActivations: localState.copiedActivations,", ""},
 		}},
 		{"a copy covers a later activation", detectBy("TestCopyDoesNotCoverALaterActivation"), []edit{
 			{"protocol/membership/missedactivations.go", "s.copiedActivations.Remove(position)", "s.copiedActivations"},
+		}},
+		{"the lost table of a founder hides no tombstone", detectByTest("testing/sim", "TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord"), []edit{
+			{"rules/lifecycle/history.go", "else if !isIntact {", "else if !isIntact && false {"},
+		}},
+		{"the own lost table counts as intact", detectBy("TestOwnLostTableCountsAmongTheLosses"), []edit{
+			{"protocol/membership/missedactivations.go", ", !localState.hasLostTable", ", true"},
+		}},
+		{"the copy of a missed member omits its tombstones", detectBy("TestCopyOfAMissedMemberHasItsTombstones"), []edit{
+			{"protocol/membership/missedactivations.go", " || !h.tombstones.pullFrom(peer) {\n\t\treturn false", " {\n\t\treturn false"},
+		}},
+		{"a copy from before an activation is recorded", detectBy("TestCopyFromBeforeAnActivationIsNotRecorded"), []edit{
+			{"protocol/membership/missedactivations.go", " || known.Incarnation != peer.Incarnation || known.GetStateSequence() != peer.GetStateSequence()", ""},
+		}},
+		{"members vouch before the table is current", detectBy("TestOutdatedTableIsRepairedOnlyOnceItIsCurrent"), []edit{
+			{"protocol/membership/missedactivations.go", " && localState.IsTableCurrent {", " {"},
+		}},
+		{"every table is copied before the own is current", detectBy("TestOutdatedTableIsRepairedOnlyOnceItIsCurrent"), []edit{
+			{"protocol/membership/missedactivations.go", "if !localState.IsTableCurrent {", "if false {"},
 		}},
 		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
 	})

@@ -14,7 +14,7 @@ import (
 // This file applies lifecycle.MissedActivations. An outdated table is usually repaired from a member that hasEveryTombstone.
 // After a power loss during a wave of joins every table can be outdated, so the node also asks the members whose activations it has missed.
 // Those may have found no source either. The node then copies the table of every member, which suffices
-// if it has had the intact tables of all but 2 of the missed ones. It copies those first, because they can depart while another member is silent.
+// if at most 2 are lost. It copies the missed ones first, because they can depart while another member is silent.
 
 // hasLostTombstones reports whether the node may lack tombstones because it has lost its table.
 func (s *LocalState) hasLostTombstones() bool {
@@ -92,7 +92,7 @@ func (h *heartbeater) addCopiedActivation(peer *identity.Member) {
 // copyEveryTable applies lifecycle.MissedActivations.IsRepairedBy. It ends at the first source or silent member.
 func (h *heartbeater) copyEveryTable() {
 	initial := h.publisher.GetLocalState()
-	copied := lifecycle.CopiedTables{Recent: map[placement.Position]bool{h.position: true}}
+	copied := lifecycle.CopiedTables{Recent: map[placement.Position]bool{}}
 	isApplicable := func() bool { // After a lapse of the lease, the copies may be from before further missed activations.
 		localState := h.publisher.GetLocalState()
 		return localState.missedActivations.IsOutdated() && localState.LeasedAt == initial.LeasedAt && h.publisher.hasLease()
@@ -113,15 +113,13 @@ func (h *heartbeater) copyEveryTable() {
 			h.tombstones.finishTombstoneRestore()
 			return
 		}
-		copied.Recent[peer.Position()] = true
+		copied.Recent[peer.Position()] = reply.HasNoTableLoss
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.views.flushView()
 	localState := h.publisher.GetLocalState()
-	if copied.Intact = slices.Clone(localState.copiedActivations); !localState.hasLostTable {
-		copied.Intact = append(copied.Intact, h.position)
-	}
+	copied.Intact, copied.Recent[h.position] = localState.copiedActivations, !localState.hasLostTable
 	if isApplicable() && localState.missedActivations.IsRepairedBy(copied, localState.Members) {
 		h.tombstones.clearMissingTombstones()
 	}

@@ -173,15 +173,15 @@ func activateDuringFirstRound(t *testing.T) (n *testNetwork, backup *memfs.FS) {
 }
 
 // activateWithoutSource is activateDuringFirstRound, followed by enough time to copy the newcomers' tables.
-func activateWithoutSource(t *testing.T) *testNetwork {
-	n, _ := activateDuringFirstRound(t)
+func activateWithoutSource(t *testing.T) (n *testNetwork, backup *memfs.FS) {
+	n, backup = activateDuringFirstRound(t)
 	n.scheduler.RunFor(3 * time.Second)
 	for index, service := range n.services {
 		if index != 11 && !service.GetLocalState().MayLackTombstones {
 			t.Fatalf("member %d has MayLackTombstones = false without the table of member 11, expected true", index)
 		}
 	}
-	return n
+	return n, backup
 }
 
 func TestJoinsAfterAnOutageLeaveASourceOfTombstones(t *testing.T) {
@@ -192,16 +192,9 @@ func TestJoinsAfterAnOutageLeaveASourceOfTombstones(t *testing.T) {
 				n.restartAfterPowerLoss(index)
 			}
 		},
-		"4 founders are emptied": func(n *testNetwork) {
-			for _, index := range []int{0, 1, 2, 11} {
-				n.restartWithDisk(index, memfs.New(1))
-			}
-		},
-		"the newcomers are emptied": func(n *testNetwork) {
-			for index := 12; index < 15; index++ {
-				n.restartWithDisk(index, memfs.New(1))
-			}
-			n.processes[11].Resume()
+		"2 members are emptied": func(n *testNetwork) {
+			n.restartWithDisk(0, memfs.New(1))
+			n.restartWithDisk(11, memfs.New(1))
 		},
 		"the newcomers are evicted": func(n *testNetwork) {
 			n.stopNewcomers(3)
@@ -221,7 +214,7 @@ func TestJoinsAfterAnOutageLeaveASourceOfTombstones(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := activateWithoutSource(t)
+			n, _ := activateWithoutSource(t)
 			endPause(n)
 			n.expectTombstoneSources(true)
 		})
@@ -243,8 +236,28 @@ func (n *testNetwork) stopNewcomers(count int) {
 	n.services = n.services[:remainingCount]
 }
 
-// The 3 newcomers lose their tables before any member has copied them, and the last restarts once more.
+// The third lost table is a founder's or a newcomer's, whose member restarts once more before the others can copy every table.
 func TestCopyOfEveryTableDoesNotRepairThreeLosses(t *testing.T) {
+	for name, isRestored := range map[string]bool{"a founder is emptied": false, "a newcomer is restored": true} {
+		t.Run(name, func(t *testing.T) {
+			n, disk := activateWithoutSource(t)
+			index := 14
+			if !isRestored {
+				index, disk = 2, memfs.New(1)
+			}
+			n.restartWithDisk(0, memfs.New(1))
+			n.restartWithDisk(1, memfs.New(1))
+			n.restartWithDisk(index, disk)
+			n.scheduler.RunFor(2 * time.Second)
+			n.restartAfterPowerLoss(index)
+			n.processes[11].Resume()
+			n.expectTombstoneSources(false)
+		})
+	}
+}
+
+// The 3 newcomers lose their tables before any member has copied them, and the last restarts once more.
+func TestCopyOfEveryTableDoesNotRepairThreeLostNewcomers(t *testing.T) {
 	for name, isRestored := range map[string]bool{"all are emptied": false, "the last is restored": true} {
 		t.Run(name, func(t *testing.T) {
 			n, disk := activateDuringFirstRound(t)
@@ -264,7 +277,7 @@ func TestCopyOfEveryTableDoesNotRepairThreeLosses(t *testing.T) {
 
 // No later own record shows the loss to a founder whose record has never changed.
 func TestEmptiedFounderReportsItsLostTable(t *testing.T) {
-	n := activateWithoutSource(t)
+	n, _ := activateWithoutSource(t)
 	n.restartWithDisk(0, memfs.New(1))
 	n.scheduler.RunFor(2 * time.Second)
 	for index, expected := range []bool{false, true} {
@@ -276,7 +289,7 @@ func TestEmptiedFounderReportsItsLostTable(t *testing.T) {
 
 // The copies are from before the second activations, which every founder misses as well.
 func TestCopyDoesNotCoverALaterActivation(t *testing.T) {
-	n := activateWithoutSource(t)
+	n, _ := activateWithoutSource(t)
 	for _, process := range n.processes[:11] {
 		process.Pause()
 	}

@@ -26,22 +26,25 @@ func (m MissedActivations) IsOutdated() bool { return len(m) >= quorum.Intersect
 
 // CopiedTables has the members whose tables a node has copied.
 type CopiedTables struct {
-	// Recent were copied under the node's present lease.
+	// Recent has those that were copied under the node's present lease, and whether each knew of no loss or rollback of its table.
 	Recent map[placement.Position]bool
 	// Intact were copied after their latest missed activation, and then knew of no loss or rollback of their tables.
 	Intact []placement.Position
 }
 
 // IsRepairedBy reports whether an outdated table has every tombstone after copied. Each of present may be the last with a tombstone.
-// A missed member whose intact table was never copied may have taken one with it. Only those show that the table can be from a backup:
-// without any missed activation, it would have been a source beside any number of lost tables.
+// A lost table may have had one too, and so may a missed member that has departed before its intact table was copied. Those count like missed activations.
 func (m MissedActivations) IsRepairedBy(copied CopiedTables, present []*identity.Member) bool {
-	if slices.ContainsFunc(present, func(member *identity.Member) bool { return !copied.Recent[member.Position()] }) {
-		return false
-	}
 	var unavailable MissedActivations
+	for _, member := range present {
+		if isIntact, isCopied := copied.Recent[member.Position()]; !isCopied {
+			return false
+		} else if !isIntact {
+			unavailable = unavailable.Add(member.Position())
+		}
+	}
 	for _, position := range m {
-		if !slices.Contains(copied.Intact, position) {
+		if !copied.Recent[position] && !slices.Contains(copied.Intact, position) {
 			unavailable = unavailable.Add(position)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
-	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // requireUnavailable requires that tracked, which only stopped members have, stays unavailable.
@@ -132,35 +131,37 @@ func TestIntactReturnersHideNoEvictedSuccessor(t *testing.T) {
 	})
 }
 
+// cutOffBesideRestoredMembers cuts 3 of the group off, backupAge after the backups. The other members evict them, save tracked,
+// and are restored from those backups, except for one holder, which stays stopped. The partition then ends.
+func (f *guardFixture) cutOffBesideRestoredMembers(backupAge time.Duration) (tracked *trackedRecord, reader *member) {
+	tracked = f.createRecordInGroup()
+	nearest := f.listNearest(tracked.Key, f.members)
+	isolated := nearest[:3]
+	f.sleep(f.networkFile.DepartureTimeout())
+	f.restoreBesideStoppedHolder(tracked, nearest[groupSize], isolated, nearest[len(isolated):], func() {
+		f.sleep(backupAge)
+		f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
+			return slices.Contains(isolated, sender) != slices.Contains(isolated, receiver)
+		})
+	})
+	f.removeFilters()
+	return tracked, f.getFarthest()
+}
+
 // See journal/bugs/cut-off-members-miss-their-evictions.md.
 func TestKnownBugCutOffMembersMissTheirEvictions(t *testing.T) {
 	t.Parallel()
-	isReading := false
-	result := runScript(1, Options{}, func(s *simulation) {
-		f := newGuardFixture(s, 24)
-		tracked := f.createRecordInGroup()
-		nearest := f.listNearest(tracked.Key, f.members)
-		isolated := nearest[:3]
-		f.sleep(f.networkFile.DepartureTimeout())
-		f.restoreBesideStoppedHolder(tracked, nearest[groupSize], isolated, nearest[len(isolated):], func() {
-			f.dropPackets(func(_ *simnet.Packet, sender, receiver *member) bool {
-				return slices.Contains(isolated, sender) != slices.Contains(isolated, receiver)
-			})
-		})
-		f.removeFilters()
-		isReading = true
-		for range 6 {
-			f.sleep(f.networkFile.DepartureTimeout())
-			f.callThrough(f.getFarthest(), f.readRecord, tracked)
-		}
+	expectAbsentVoteBug(t, "cut-off-members-miss-their-evictions", 24, func(f *guardFixture) (*trackedRecord, *member) {
+		return f.cutOffBesideRestoredMembers(0)
 	})
-	var symptom error
-	if violation := result.Violation; violation != nil && (!isReading || violation.Check != CheckCatchUp && violation.Check != CheckNotFound) {
-		t.Fatal(violation)
-	} else if violation != nil {
-		symptom = violation
-	}
-	knownbug.Expect(t, "cut-off-members-miss-their-evictions", symptom)
+}
+
+// See journal/bugs/cut-off-members-miss-their-evictions.md.
+func TestKnownBugCutOffMembersBesideOlderBackups(t *testing.T) {
+	t.Parallel()
+	expectAbsentVoteBug(t, "cut-off-members-miss-their-evictions", 24, func(f *guardFixture) (*trackedRecord, *member) {
+		return f.cutOffBesideRestoredMembers(20 * f.networkFile.DepartureTimeout())
+	})
 }
 
 // No running member can tell this from TestKnownBugCutOffMembersMissTheirEvictions, but only 4 of the group have had a fault.
