@@ -15,13 +15,16 @@ func init() {
 			{"rules/lease/dispute.go", "2 * t.NonSignerCount", "0"},
 		}},
 		{"a majority needs no signers", detectByTest("protocol/membership", "TestMajorityOfAPanelCannotForgeAnEviction"), []edit{
-			{"rules/lease/dispute.go", "return t.hasEvictionQuorum() || ", "return t.HasMajority() || "},
+			{"rules/lease/dispute.go", "return t.hasEvictionQuorum() && ", "return t.HasMajority() && "},
 		}},
 		{"the asker is not on the panel that signs", detectByTest("protocol/membership", "TestMajorityOfAPanelCannotForgeAnEviction"), []edit{
 			{"protocol/membership/signers.go", "append(localState.ListPanel(r.position), localState.Self)", "localState.ListPanel(r.position)"},
 		}},
 		{"supported members have no veto", detectByTest("protocol/membership", "TestSupportedMembersVetoAnEvictionByDepartedKeys"), []edit{
-			{"rules/lease/dispute.go", " && !t.isVetoed()", ""},
+			{"rules/lease/dispute.go", "isSupported && !t.isVetoed()", "isSupported"},
+		}},
+		{"two thirds of a panel override the veto", detectByTest("protocol/membership", "TestSupportedMembersVetoAnEvictionByDepartedKeys"), []edit{
+			{"rules/lease/dispute.go", " && !t.isVetoed() || ", " || "},
 		}},
 		{"evictions follow each other faster than leases end", detectByTest("protocol/membership", "TestCascadeOfEvictionsDoesNotOvertakeTheLeases"), []edit{
 			{"rules/lease/rules.go", "+t.RecentlyEvictedCount", ""},

@@ -112,7 +112,7 @@ func deceiveWithDepartedKeys(t *testing.T, colluderCount, honestCount int) error
 }
 
 func TestSupportedMembersVetoAnEvictionByDepartedKeys(t *testing.T) {
-	for _, counts := range [][2]int{{6, 10}, {8, 8}, {10, 6}, {6, 3}, {4, 3}} {
+	for _, counts := range [][2]int{{6, 10}, {8, 8}, {10, 6}, {6, 3}, {4, 3}, {11, 5}} {
 		if err := deceiveWithDepartedKeys(t, counts[0], counts[1]); err != nil {
 			t.Errorf("beside %d honest members: %v", counts[1], err)
 		}

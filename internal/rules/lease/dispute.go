@@ -29,7 +29,7 @@ func (t DisputeTally) isVetoed() bool { return t.SupportedCount >= quorum.Inters
 
 // IsConfirmed reports whether the asker adopts the eviction of a member that is present in its table.
 func (t DisputeTally) IsConfirmed() bool {
-	return t.hasEvictionQuorum() || t.NeedsSigners() && t.SignerCount >= t.countRequiredSigners()
+	return t.hasEvictionQuorum() && !t.isVetoed() || t.NeedsSigners() && t.SignerCount >= t.countRequiredSigners()
 }
 
 // HasMajority reports whether most of the members that were asked have the eviction.
