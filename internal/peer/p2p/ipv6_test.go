@@ -1,12 +1,14 @@
 package p2p
 
 import (
+	"context"
 	"errors"
 	"net"
 	"slices"
 	"testing"
 	"time"
 
+	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
 	"github.com/multiformats/go-multiaddr"
 	madns "github.com/multiformats/go-multiaddr-dns"
 
@@ -192,5 +194,22 @@ func TestIPv4BehindANameRaisesTheIPv6Alarm(t *testing.T) {
 		if err := getAlarmBesideName(t, ipv6Only, nil, test.hosts); !errors.Is(err, test.expectedError) {
 			t.Errorf("%s: the alarm of a node that is public only by IPv6 is %v, expected %v", name, err, test.expectedError)
 		}
+	}
+}
+
+// The node has no peer and a closed port mapper, so the round sends nothing.
+func TestRoundUpdatesTheIPv4Member(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // runRounds returns after its first round.
+	node := startNode(t, 0, Config{})
+	basicHost, err := basichost.NewHost(node.swarm, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = basicHost.Close() })
+	n := &natTraversal{transport: node, host: basicHost, members: newFixedMemberCache(nil), ctx: ctx, ipv4Member: identity.PublicKey{1}}
+	n.mapper.isClosed = true
+	if n.runRounds(); n.ipv4Member != (identity.PublicKey{}) {
+		t.Errorf("ipv4Member = %s after a round without members, expected the zero key", n.ipv4Member)
 	}
 }
