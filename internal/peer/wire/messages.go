@@ -78,6 +78,8 @@ type HeartbeatReply struct {
 	HasTableOfActivation bool
 	// HasNoTableLoss reports that the replier knows of no loss or rollback of its table that it has not repaired.
 	HasNoTableLoss bool
+	// SavedCounter is that of lease.Reply.
+	SavedCounter uint64
 }
 
 // Gossip pushes Members and asks for the records with the Requested versions.

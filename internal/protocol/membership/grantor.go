@@ -97,7 +97,7 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 		reply.NotaryCheckpoints = g.notaries.ListCheckpoints()
 	}
 	reply.ReachedCount, reply.PanelSize, reply.HasTableOfActivation = g.reachedCount, g.panelSize, localState.hasTableOfActivation()
-	reply.HasNoTableLoss = !localState.hasLostTable
+	reply.HasNoTableLoss, reply.SavedCounter = !localState.hasLostTable, g.state.savedCounter.Load()
 	reply.Leased, reply.Incarnation = localState.HasLease(now), localState.Self.Incarnation
 	if known := g.directory.table.FindEntry(request.Sender.Position()); known != nil && known.Member.Certificate.PublicKey == senderKey {
 		g.recordGrantee(request)

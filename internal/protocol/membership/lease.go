@@ -99,7 +99,7 @@ func (l *leaseHolder) addPanelReply(round *lease.Round, position placement.Posit
 	from := lease.MemberID{Position: position, Incarnation: reply.Incarnation}
 	round.AddReply(lease.Reply{
 		From: from, IsGranted: reply.Granted, IsLeased: reply.Leased, IsEvictionSigned: reply.EvictionSigned,
-		ReachedCount: int(reply.ReachedCount), PanelSize: int(reply.PanelSize),
+		ReachedCount: int(reply.ReachedCount), PanelSize: int(reply.PanelSize), SavedCounter: reply.SavedCounter,
 	})
 	if round.IsGranted(false) {
 		l.directory.awaitFirstTable(round)

@@ -140,6 +140,7 @@ func (p *statePersister) takeChanges(hasEveryMember bool) statefile.State {
 		LaterActivations: slices.Clone(p.confirmation.laterActivations), MayLackTombstones: localState.MayLackTombstones,
 		MissedActivations: localState.missedActivations, CopiedActivations: localState.copiedActivations, HasLostTable: localState.hasLostTable,
 	}
+	saved.Counter = p.state.counter.Load()
 	p.leases.exportState(&saved)
 	p.grants.exportState(&saved)
 	return saved

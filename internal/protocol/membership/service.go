@@ -8,6 +8,7 @@ package membership
 import (
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -139,7 +140,9 @@ func (s *Service) Start() {
 	s.runtime.Go(s.heartbeats.run)
 	s.runtime.Go(s.runGossip)
 	s.runtime.Go(s.runDelayedRelays)
-	s.runtime.Go(func() { s.state.run(s.network.LeaseDuration(), func() int { return len(s.GetLocalState().Members) }) })
+	s.runtime.Go(func() {
+		s.state.run(s.network.LeaseDuration(), s.network.Scale(time.Hour), func() int { return len(s.GetLocalState().Members) })
+	})
 	s.runtime.Go(s.views.runViewUpdates)
 	s.runtime.Go(s.confirmer.runConfirmations)
 	s.runtime.Go(s.runEvictedProbes)

@@ -40,6 +40,8 @@ type stateStore struct {
 	changeCount, savedChangeCount atomic.Int64
 	// lastRemovalChangeCount is changeCount after the latest change that ended an incarnation.
 	lastRemovalChangeCount atomic.Int64
+	// counter is the State.Counter of the next save, and savedCounter that of the latest.
+	counter, savedCounter atomic.Uint64
 	// saveError is nil unless the latest save has left the state unsaved.
 	saveError atomic.Pointer[error]
 
@@ -81,6 +83,8 @@ func (s *stateStore) load() ([]statefile.State, []lease.MemberID, error) {
 			states[len(states)-1].IsProvisional = true
 		}
 	}
+	s.counter.Store(max(states[len(states)-1].Counter, 1))
+	s.savedCounter.Store(s.counter.Load())
 	return states, votes.SignedEvictions, nil
 }
 
@@ -107,9 +111,14 @@ func (s *stateStore) requestRewrite() {
 	s.requestSave()
 }
 
-// run saves on request, and once per period after a change or a failure.
-func (s *stateStore) run(period time.Duration, countMembers func() int) {
-	for {
+// run saves on request, and once per period after a change or a failure. It increments counter once per counterPeriod.
+func (s *stateStore) run(period, counterPeriod time.Duration, countMembers func() int) {
+	for incrementedAt := s.runtime.Now(); ; {
+		if now := s.runtime.Now(); now.Sub(incrementedAt) >= counterPeriod {
+			incrementedAt = now
+			s.counter.Add(1)
+			s.noteChange()
+		}
 		if s.signal.Wait(sched.AddJitter(s.runtime, period)) || s.changeCount.Load() > s.savedChangeCount.Load() || s.saveError.Load() != nil {
 			if err := s.saveLazily(min(max(time.Duration(countMembers())*saveIntervalPerMember, minSaveInterval), maxSaveInterval)); err != nil {
 				s.logger.Warn("cannot save the member table", "error", err)
@@ -206,6 +215,7 @@ func (s *stateStore) saveState(shouldRewrite bool, unpublished ...membertable.Sa
 // finishSave follows the save of state, which has changeCount changes. The caller holds mutex.
 func (s *stateStore) finishSave(state statefile.State, changeCount int64) {
 	s.saveError.Store(nil)
+	s.savedCounter.Store(state.Counter)
 	if s.savedChangeCount.Store(changeCount); state.IsProvisional {
 		return
 	}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,12 +24,15 @@ type Reply struct {
 	IsGranted, IsLeased, IsEvictionSigned bool
 	// ReachedCount of the PanelSize members of the replier's own panel answer it. Both are 0 if that is unknown.
 	ReachedCount, PanelSize int
+	// SavedCounter is durable, and grows once in each hour. It decreases only if the replier's disk is restored or lost, and is 0 if unknown.
+	SavedCounter uint64
 }
 
 // Round counts the replies to one round of heartbeats.
 //
 // A node whose lease has lapsed may have been evicted, and the signers after it. The members that have replaced them know nothing of
 // the first eviction. So only the panel of its Basis can show that the node was not evicted.
+// A member of that panel whose Reply.SavedCounter has decreased may have forgotten its vote, and counts as replaced.
 type Round struct {
 	// SentAt is from before the first heartbeat. The lease runs from then.
 	SentAt         sched.Instant
@@ -39,6 +43,8 @@ type Round struct {
 	replyCount          int
 	isEvictionSigned    bool
 	reach               ReachSample
+	// basisCounters is Holder.counters at the start of the round, and counters has the Reply.SavedCounter of each grant.
+	basisCounters, counters map[MemberID]uint64
 }
 
 // GetIncarnation returns the incarnation that the heartbeats carry.
@@ -53,7 +59,9 @@ func (r *Round) AddReply(reply Reply) {
 		return
 	}
 	r.grants.addGrant(reply.IsLeased)
-	if slices.Contains(r.basis.Panel, reply.From) {
+	r.counters[reply.From] = reply.SavedCounter
+	isRolledBack := reply.SavedCounter != 0 && reply.SavedCounter < r.basisCounters[reply.From]
+	if slices.Contains(r.basis.Panel, reply.From) && !isRolledBack {
 		r.basisGrants.addGrant(reply.IsLeased)
 	} else if slices.ContainsFunc(r.basis.Panel, func(member MemberID) bool { return member.Position == reply.From.Position }) {
 		r.isBasisIntact = false
@@ -108,13 +116,15 @@ type Holder struct {
 	disputedIncarnation uint64
 	// nextRaiseAt limits how often a peer that claims to have signed an eviction can make the node raise its incarnation.
 	nextRaiseAt sched.Instant
+	// counters has the Reply.SavedCounter with which each member of Basis.Panel has last contributed to a lease. It is replaced, and never modified.
+	counters map[MemberID]uint64
 }
 
 // BeginRound starts a round that is sent at sentAt, with the node's incarnation and panel in current.
 // isIntact reports whether the member table still has an incarnation, neither evicted nor superseded.
 func (h *Holder) BeginRound(sentAt sched.Instant, current Basis, isIntact func(MemberID) bool) *Round {
 	return &Round{
-		SentAt: sentAt, basis: h.Basis, current: current,
+		SentAt: sentAt, basis: h.Basis, current: current, basisCounters: h.counters, counters: map[MemberID]uint64{},
 		isBasisIntact: !slices.ContainsFunc(h.Basis.Panel, func(member MemberID) bool { return !isIntact(member) }),
 		grants:        GrantTally{PanelSize: len(current.Panel)}, basisGrants: GrantTally{PanelSize: len(h.Basis.Panel)},
 	}
@@ -124,7 +134,11 @@ func (h *Holder) BeginRound(sentAt sched.Instant, current Basis, isIntact func(M
 func (h *Holder) AcceptGrants(round *Round) bool {
 	isChanged := h.Basis.Incarnation != round.current.Incarnation || !slices.Equal(h.Basis.Panel, round.current.Panel)
 	h.Basis = round.current
-	h.disputedSince = 0
+	counters := make(map[MemberID]uint64, len(h.Basis.Panel))
+	for _, member := range h.Basis.Panel {
+		counters[member] = cmp.Or(round.counters[member], h.counters[member])
+	}
+	h.disputedSince, h.counters = 0, counters
 	return isChanged
 }
 

@@ -74,6 +74,40 @@ func TestLapsedLeaseResumesOnlyWithItsBasis(t *testing.T) {
 	}
 }
 
+func TestRolledBackGrantorsRestartNoLease(t *testing.T) {
+	basis := Basis{Incarnation: 1, Panel: newPanel(0, 1)}
+	for _, testCase := range []struct {
+		name               string
+		changedCount       int
+		counter            uint64
+		hasLease, expected bool
+	}{
+		{"6 counters are unchanged", 10, 4, false, true},
+		{"5 counters are unchanged", 11, 4, false, false},
+		{"the lease has not lapsed", 16, 4, true, true},
+		{"the counters have grown", 16, 6, false, true},
+		{"the counters are unknown", 16, 0, false, true},
+	} {
+		var holder Holder
+		runRound := func(members []MemberID, changedCount int) *Round {
+			round := holder.BeginRound(1, basis, func(MemberID) bool { return true })
+			for index, member := range members {
+				reply := Reply{From: member, IsGranted: true, IsLeased: true, SavedCounter: 5}
+				if index < changedCount {
+					reply.SavedCounter = testCase.counter
+				}
+				round.AddReply(reply)
+			}
+			return round
+		}
+		holder.AcceptGrants(runRound(basis.Panel[:8], 0))
+		holder.AcceptGrants(runRound(basis.Panel[8:], 0))
+		if actual := runRound(basis.Panel, testCase.changedCount).IsGranted(testCase.hasLease); actual != testCase.expected {
+			t.Errorf("%s: IsGranted = %v, expected %v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
 func TestFinishRound(t *testing.T) {
 	holder := Holder{LeaseDuration: 40, ProofTimeout: 10, Basis: Basis{Panel: newPanel(0, 0)}}
 	for _, step := range []struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -156,34 +157,63 @@ func TestKnownBugCutOffMembersMissTheirEvictions(t *testing.T) {
 	})
 }
 
-// See journal/bugs/cut-off-members-miss-their-evictions.md.
-func TestKnownBugCutOffMembersBesideOlderBackups(t *testing.T) {
+// The backups precede an increment of the saved counters, which the 3 members have seen.
+func TestCutOffMembersNoticeOlderBackups(t *testing.T) {
 	t.Parallel()
-	expectAbsentVoteBug(t, "cut-off-members-miss-their-evictions", 24, func(f *guardFixture) (*trackedRecord, *member) {
-		return f.cutOffBesideRestoredMembers(20 * f.networkFile.DepartureTimeout())
+	runGuardTest(t, "script", 24, func(f *guardFixture) {
+		tracked, _ := f.cutOffBesideRestoredMembers(f.networkFile.Scale(90 * time.Minute))
+		f.requireUnavailable(tracked)
 	})
 }
 
+// stopAllButThree destroys the member behind the group of key, and cuts the power of all others but the 3 nearest for 3 departure timeouts.
+// Those in backups are restored meanwhile.
+func (f *guardFixture) stopAllButThree(key record.Key, backups map[*member]*memfs.FS) (running, destroyed *member) {
+	nearest := f.listNearest(key, f.members)
+	stopped, destroyed := nearest[3:], nearest[groupSize]
+	for _, m := range stopped {
+		f.stopNode(m, true)
+	}
+	f.destroyMember(destroyed)
+	f.sleep(3 * f.networkFile.DepartureTimeout())
+	for _, m := range stopped {
+		if m == destroyed {
+			continue
+		}
+		if backups[m] != nil {
+			f.restoreSnapshot(m, backups[m])
+		}
+		f.startNode(m)
+	}
+	return nearest[0], destroyed
+}
+
 // No running member can tell this from TestKnownBugCutOffMembersMissTheirEvictions, but only 4 of the group have had a fault.
+// The saved counters have grown before the outage.
 func TestOutageBesideThreeRunningMembersNeedsNoRevocation(t *testing.T) {
 	t.Parallel()
-	runGuardTest(t, "script", 24, func(f *guardFixture) {
-		unwritten, timeout := f.createRecordInGroup(), f.networkFile.DepartureTimeout()
-		nearest := f.listNearest(unwritten.Key, f.members)
-		running, destroyed := nearest[:3], nearest[groupSize]
-		f.sleep(timeout)
-		for _, m := range nearest[len(running):] {
-			f.stopNode(m, true)
+	for _, uptime := range []time.Duration{10 * time.Minute, 90 * time.Minute} {
+		runGuardTest(t, fmt.Sprint("after ", uptime), 24, func(f *guardFixture) {
+			unwritten := f.createRecordInGroup()
+			f.sleep(f.networkFile.Scale(uptime))
+			running, _ := f.stopAllButThree(unwritten.Key, nil)
+			f.sleep(f.networkFile.Scale(30 * time.Minute))
+			f.requireRead("30 minutes after the outage", running, unwritten.Key, api.ErrNotFound)
+		})
+	}
+}
+
+// No running member can tell this from TestCutOffMembersNoticeOlderBackups. See journal/bugs/cut-off-members-miss-their-evictions.md.
+func TestKnownBugRestoresBesideThreeRunningMembers(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "cut-off-members-miss-their-evictions", 24, func(f *guardFixture) error {
+		backups := map[*member]*memfs.FS{}
+		for _, m := range f.members {
+			backups[m] = m.disk.fs.CloneDurable()
 		}
-		f.destroyMember(destroyed)
-		f.sleep(3 * timeout)
-		for _, m := range nearest[len(running):] {
-			if m != destroyed {
-				f.startNode(m)
-			}
-		}
-		f.sleep(f.networkFile.Scale(30 * time.Minute))
-		f.requireRead("30 minutes after the outage", running[0], unwritten.Key, api.ErrNotFound)
+		f.sleep(f.networkFile.Scale(90 * time.Minute))
+		_, destroyed := f.stopAllButThree(f.saved.Key, backups)
+		return f.describeUndecidedRead(destroyed)
 	})
 }
 

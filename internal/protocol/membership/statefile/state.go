@@ -125,6 +125,8 @@ type State struct {
 	HasLostTable bool `cbor:"58,keyasint,omitempty"`
 	// CopiedActivations is that of membership.LocalState, and optional in the same way.
 	CopiedActivations []placement.Position `cbor:"59,keyasint,omitempty"`
+	// Counter is the lease.Reply.SavedCounter of the node, and optional in the same way.
+	Counter uint64 `cbor:"62,keyasint,omitempty"`
 }
 
 type version2Grantee struct {
