@@ -607,7 +607,8 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [`TestFreedSpaceReturnsToFilesystem` failed now and then on btrfs](bugs/flaky-freed-space-on-btrfs.md)
 - [An invited node's network file trusted revoked notaries](bugs/invited-node-lacks-revocations.md)
 - [A loss behind a crashed group raises an alarm (open)](bugs/loss-behind-a-crashed-group.md)
-- [Cut-off members miss their evictions after a restore of the others (a limit)](bugs/cut-off-members-miss-their-evictions.md)
+- [Cut-off members miss their evictions after a restore of the others (a limit for recent backups)](bugs/cut-off-members-miss-their-evictions.md)
+- [Outdated tables hide an evicted holder from an emptied group (open)](bugs/outdated-tables-hide-an-evicted-holder.md)
 - [Under 80% of a reachable half can vote (open)](bugs/half-has-too-few-voters.md)
 - [Restored founders hid an evicted successor](bugs/restored-founders-hide-a-successor.md)
 - [A kept answer hid the last copy of a record](bugs/kept-answers-hide-a-copy.md)

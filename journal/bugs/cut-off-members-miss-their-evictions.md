@@ -1,4 +1,4 @@
-# Cut-off members miss their evictions after a restore of the others (a limit)
+# Cut-off members miss their evictions after a restore of the others (a limit for recent backups)
 
 - **Found by** a simulator script, in the search for [other uses of a lost eviction](restored-founders-hide-a-successor.md). c80ea2a7 has it too.
 - **Symptom.** 3 of a group are cut off and evicted, and their successors save a record. One holder stays stopped with its disk intact, and all other members are restored from before the evictions. The 3 reconnect, and members vote the record absent. The same happens with 4, 5 and 7.
@@ -17,7 +17,7 @@ Each heartbeat reply had the age of its sender's process. After a lapse of a dep
 
 It was not adopted, because it breaks P2 and P3 in a run without any restore or partition.
 
-## No rule keeps the promises in both runs
+## With backups from the time of the partition, no rule keeps the promises in both runs
 
 The group of a key is A to G, and H is the next member. Both runs are equal until time T, and use the same random draws after time U, a few departure timeouts later.
 
@@ -35,3 +35,29 @@ The group of a key is A to G, and H is the next member. Both runs are equal unti
 So every running node has the same state at U and the same messages from then on, whatever the protocol is, and the read gets one answer. Whatever is written between T and U, about the record or the evictions, is on H or rolled back.
 
 With *k* members cut off, the second run has 7 - *k* faulty ones in the group. So the limit begins at 3. With 2 or fewer, 5 are suspect, and rule 3 waits for H if it is nearby.
+
+### Independent check: a limit only for recent backups
+
+A model that did not write the argument checked it, by reading unless a run is named. The two runs are indistinguishable, and P2 and P3 require different answers. That holds for backups from the time of the partition or later, as in the expected-to-fail test.
+
+**Gap.** The row covers backups of any age, and a simulator run with backups from 20 departure timeouts before the partition gives the same absent vote.
+A, B and C have run throughout, and have heard their panels since such a backup. A power loss undoes no fsynced write, so they can tell it from that restore.
+
+**The fix that this leaves.** Each member saves a counter once in a departure timeout, and then sends it in its heartbeat replies. After a lapse, a member assumes an eviction unless over 1/3 of its last panel return at least the counters that it had seen.
+That is the prototype with a counter in place of the uptime, and the outage of `TestOutageBesideThreeRunningMembersNeedsNoRevocation` lowers no counter. It costs a field and a periodic fsync.
+It resembles the [progress mark](../decisions/progress-mark.md), which was removed because it leaves a window. Here too, backups from within one period before the partition, or later, remain.
+
+So only that window is a limit. With an older backup, such as a nightly one, it was an open bug.
+
+## Fixed for older backups: the saved counter
+
+- **Fix.** Each member increments a saved counter once in each scaled hour that it runs, and sends the durable value in its heartbeat replies.
+  A member of the last panel whose counter has decreased counts as replaced (`lease.Round.AddReply`). Unless over 1/3 of that panel remain, a member with a lapsed lease assumes an eviction, and is suspect.
+- **Argument.** The rule only withholds a lease until an assumed eviction, so it adds no vote. A crash lowers no counter. A liar gains nothing that a false incarnation did not give it.
+- **Tests.** `TestCutOffMembersNoticeOlderBackups`, `TestRolledBackGrantorsRestartNoLease`, and a second case of `TestOutageBesideThreeRunningMembersNeedsNoRevocation`. Each has a mutation.
+- **First form.** With an increment in each departure timeout, the save was often a further blocked call in `TestRequestsBehindBlockedReadsAreBoundedAndAnsweredBusy`. An hour takes a sixth of the saves, and leaves a longer window.
+- **Seeds.** SEEDRESULT
+- **Cost.** One optional field in the heartbeat reply and in the saved state, and one save in each hour. Members of aa26e3ce send no counter, and count as intact.
+- **A new stall.** The check missed that the second run above can have the same older backups: the others lose power, H is destroyed, and the others are restored. P2 requires 404 there, because only 4 of the group have had a fault.
+  So no rule keeps both promises with backups of any age. The counter chooses 503 with `possible_loss` in that run, until H is revoked, over a false 404 in the first. `TestKnownBugRestoresBesideThreeRunningMembers` is expected to fail.
+- **What remains.** Backups from after the last increment that the 3 have seen, which is up to an hour before the partition, or longer if the others restart more often than that.

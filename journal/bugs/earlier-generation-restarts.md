@@ -43,8 +43,18 @@ At a start of the whole network, a member with any tombstone took no lease for a
 | 3 s | 29 | 0 |
 | 10 s | 97 | 34 |
 
-It was not adopted. Every start of a whole network that has ever lost a member would refuse writes for that time, and the wait only moves the bound.
+It was not adopted. With this prototype, every start of a whole network that has ever lost a member would refuse writes for that time, and the wait only moves the bound.
 
 **No wait removes the case.** Let a rule give 404 for an unwritten key at time W after a start of the whole network, with the departed members gone for good. P2 requires a finite W.
 Delay every packet between the two sides until after W, which the fault model allows. The old side then has the same disks and messages, and gives 404 for a record of the new side. So the race is the partition, only shorter.
-The new side cannot avoid it either: without `--assume-stopped` it already waits, and with it the authority has stated that those members never run. The fault model assumes that such a statement is true.
+The new side cannot avoid it either: without `--assume-stopped` it already waits, and with it the authority has stated that those members never run. The run breaks the instructions for that flag.
+
+### Independent check: holds
+
+A model that did not write the argument checked it, by reading unless a run is named. P2 bounds the wait, the fault model allows a longer delay, and the old side has the same disks and messages in both runs. No wait removes the case.
+
+Two corrections:
+
+- The refused writes are a cost of the prototype, which delayed the lease. The 404 needs only absent votes. A rule could withhold just those after a start of the whole network, while a dial to a departed member is unanswered.
+  P2 allows up to 30 minutes for that, against the 5 s that were tried. Missing keys would get 503 for that time after each such start. It narrows the race, and was not built.
+- The fault model says that the authority is honest, not that its statements stay true. docs/recovery.md asks that those members are not running, and that their `membership/` is deleted before they start. The run breaks that instruction, not the fault model.

@@ -4,7 +4,7 @@
 - **Symptom.** Every lease lapsed, one member stayed hung, and 3 newcomers became active during the first round of heartbeats. After the next crash of a group, unwritten keys got 503 for good, although no disk was lost.
 - **Cause.** No table was current yet, so every member listed the 3 activations, and the newcomers met no source. Each side then waited for the other.
 - **Fix.** An outdated node without a source copies the table of every present member. It stops at a source, if there is one beyond its panel.
-  Otherwise it became one, unless 3 members had lost their tables or were listed and had departed (`lifecycle.MissedActivations.IsRepairedBy`, [since corrected](#departed-newcomers-and-emptied-disks)).
+  Otherwise it becomes one, unless 3 members have lost their tables, or are listed and have departed [before their copy](#departed-newcomers-and-emptied-disks) (`lifecycle.MissedActivations.IsRepairedBy`).
   A saved flag tells a lost table from a newcomer's. It is set by a start without the table, and by the adoption of a later own record, which shows a restore.
 - **Argument.** The node ends with every tombstone that any present member has. A distant eviction lies behind 8 later activations, all on its list. At most 2 of those members are unavailable and 2 lie, so 4 honest ones know of no loss.
   They lack the tombstone only if every table with it, but for 2, was rolled back or gone before they became active. The rolled-back tables would have been sources without those joins: the limit of [snapshots of one time](outdated-view.md#snapshots-of-one-time).
@@ -24,16 +24,25 @@
 
 - **Found by** a model that did not write the fix, on real processes. c80ea2a7 had neither, but it had the false 404 that the saved list ends.
 - **Symptom.** The same 503, if the 3 newcomers departed before the silent member answered, or if any 3 members had lost their tables.
-- **Cause.** The rule forgot each copy at the end of a poll, and counted every lost table as a missed activation.
-- **Fix.** Only listed members count, and only until the node has copied their intact tables. It copies those first, from its first round with a lease on, and saves which it has. A further activation of a member cancels its entry.
+- **Cause.** The rule forgot each copy at the end of a poll, and counts every lost table as a missed activation.
+- **Fix, for the first.** A listed member that has departed counts only if the node never copied its intact table. It copies those first, from its first round with a lease on, and saves which it has. A further activation of a member cancels its entry.
 - **Argument.** The node still ends with every tombstone of every present member, and it has those of all but 2 listed members. So 4 of the 8 activations behind a distant eviction are still honest, intact and copied.
-  The lost tables of other members never showed anything: a node that has missed no activation is a source beside any number of them.
-- **Cost.** One optional field in the saved state. If every table with a tombstone is emptied or restored, 3 joins in the first round no longer turn the [resulting 404](outdated-view.md#snapshots-of-one-time) into 503.
-  That run has the same disks and messages as the one with 3 emptied disks after a power loss.
+- **Cost.** One optional field in the saved state. Newcomers that depart after their copy now give the same answer as newcomers that stay. That is 404 in the limit of [snapshots of one time](outdated-view.md#snapshots-of-one-time), with at most 2 known losses, where the stall had given 503.
 - **Not needed.** Continuing past a silent member: the listed members are copied before it.
-- **Tests.** 4 cases of `TestJoinsAfterAnOutageLeaveASourceOfTombstones`, `TestCopyDoesNotCoverALaterActivation`. `TestCopyOfEveryTableDoesNotRepairThreeLosses` required the stall with 3 emptied founders; its 3 lost tables are now the listed ones.
+- **Tests.** 2 cases of `TestJoinsAfterAnOutageLeaveASourceOfTombstones`, `TestCopyDoesNotCoverALaterActivation`, and `missedactivations_test.go`, which detects 5 edits that the earlier tests passed.
+
+## The fix for emptied disks gave a false 404, and was undone
+
+- **Found by** a model that did not write that fix, bc587d94, on real processes.
+- **Symptom.** A holder is evicted with the last copy, its group is emptied, and 8 other founders are restored from before its join. The only intact one hangs, and is lost. With 3 joins in the first round, 702b80dc gave 503, and bc587d94 gave 404 (2 of 2 runs).
+- **Cause.** Only the lost tables of listed members counted. The argument was that the same tables are sources without the joins, but that is [a bug too](outdated-tables-hide-an-evicted-holder.md). The commit also inverted the two test cases that guarded against it.
+- **Fix.** The lost table of every present member counts again. Those cases of `TestCopyOfEveryTableDoesNotRepairThreeLosses` and `TestRepairNeedsEveryPresentTable` are restored.
+- **Test.** `TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord`, with a mutation.
+- **Cost.** The stall below.
 
 ## Still open
+
+3 or more emptied disks beside outdated tables block the repair, as at 702b80dc (`TestKnownBugEmptiedDisksLeaveNoSourceOfTombstones`). That run has the same disks and messages as the one with the 404.
 
 3 listed members whose intact tables no member has copied still block the repair: they were lost within a round of heartbeats, or they returned with replaced disks. `TestKnownBugUncopiedNewcomersLeaveNoSourceOfTombstones` shows the first.
 A restored founder beside emptied newcomers has the same list, and must give 503 (`TestOutdatedTableIsNoSourceOfTombstones`).

@@ -68,9 +68,19 @@ After 5 receipts the entry node waited 50 ms for a sixth. Without one, it stored
 
 It covered only single writes of whole records, and members accepted copies outside their ranges. It was not adopted: it moves the case by one loss, and changes every path of an upload.
 
-**No change of the write removes the case.** Take any protocol that acknowledges while F and G are unreachable, as "2 of a group cannot stop writes" requires. Let W be the members outside the group that have learned of the write by then.
+**No change of the write removes the case of a lying entry node.** The first form of this argument claimed the same for an honest one, which the check below refutes. Take any protocol that acknowledges while F and G are unreachable, as "2 of a group cannot stop writes" requires. Let W be the members outside the group that have learned of the write by then.
 Directly after the acknowledgement, A to D and W stop for good, and E lies by behaving as if it had heard nothing. No honest running node can tell that from a run without the write, in which A to D and W are destroyed.
-There only 4 of the group are destroyed, so the exception of P3 does not apply, and the key must get 404. Only a W so large that its loss stops the network avoids that, and then every upload waits for a third of all members.
+If W is empty, only 4 holders are destroyed there, so the key must get 404.
 If the entry node is the liar, as in the expected-to-fail test, it leaves W empty whatever the protocol says.
 
 The run is also outside the [fault model](../../docs/protocol.md#fault-model): E, F and G are 3 members that lack a saved record while they claim to be complete.
+
+### Independent check: holds for a lying entry node, not for an honest one
+
+A model that did not write the argument checked it, by reading unless a run is named. If the liar is the entry node, as in the expected-to-fail test, no change of the write helps. The run is also outside the fault model as that is worded: E, F and G are 3.
+
+**Gap.** With an honest entry node, the argument needs "the key must get 404" after A to D and W are destroyed. P2 counts the holders up to the 7th nearest member **that was a member throughout**, which are more than the group.
+With A to D gone they reach the 11th nearest, so they include a W directly behind the group, which is where the prototype puts its copy. Then 5 holders have had a fault and one is gone for good, and P2 permits 503.
+
+**The fix that this leaves.** The sixth copy, and a comparison that counts its holder as a fifth possible holder although 3 continuous sources are nearer. The prototype changed only the write, which explains the 404 in its last row.
+One liar could then hide no record that an honest entry node has acknowledged. It costs the prototype's delay, and an alarm after those 5 losses. The exception of P3 would have to say "holders", as P2 does. It changes every path of an upload, and is left to try. The row stays open.

@@ -68,7 +68,23 @@ The prototype's gain needs a partition that spares 1 or 2 honest members, and it
 | --- | --- |
 | 11 admitted keys | They joined during the victim's absence, signed the evictions of its silent panel, and left. |
 | 5 or 6 keys against a node that has had no lease | They were 2/3 of a small network, and the silent members of the node's table joined after that eviction. |
-| 2/3 of its panel | The subject has really stopped. |
+| 2/3 of its panel, beside under 3 objectors | The subject has really stopped. |
 
 Colluders can withhold their grants and wait for any time, so neither the victim's lease nor the length of its absence separates the twins. Their keys sign whatever an honest member's would, so no further field does.
 With 1 or 2 honest objectors, the twin is a real eviction and as many liars, which the fault model tolerates.
+
+### Independent check: holds for under 3 honest members, and leaves one case
+
+A model that did not write the argument checked it, by reading unless a run is named. The twins hold for a victim that reaches no honest member: 11 keys can also act as the new panel. They hold for 1 or 2 objectors too, which is the expected-to-fail test.
+
+**Gap.** The row's first trigger, 2/3 of the panel, did not need a cut-off victim, and no twin covers 3 or more objectors. `DisputeTally.IsConfirmed` skipped the veto once 2/3 agree.
+In `deceiveWithDepartedKeys(t, 11, 5)` the victim reached 5 honest members with support, the subject among them, and adopted the eviction. Its twin needs 3 liars, which is more than the veto assumes elsewhere.
+
+## Fourth fix: the veto also holds against 2/3
+
+- **Fix.** `DisputeTally.IsConfirmed` applies the veto to both of its cases, as that check proposed.
+- **Test.** `TestSupportedMembersVetoAnEvictionByDepartedKeys` has 11 colluders beside 5 honest members, and a mutation.
+- **Honest networks.** 400 fresh and 100 aged seeds pass. In 8 scripted runs, 4 to 6 of 12 to 24 members were restored from before 1 to 3 evictions whose signers had joined and left since.
+  They could have vetoed each other, but had every eviction within 250 ms, as without the fix.
+- **Cost.** 3 liars on a node's panel can block its adoption of an unverifiable eviction by a poll, where they only delayed it. By reading, fresh votes still end that if the subject's panel in its view is running.
+- **Open.** Colluders that are 2/3 of the subject's own panel sign a valid eviction.

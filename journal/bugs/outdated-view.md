@@ -61,5 +61,17 @@ A node with a lease and a current table dropped each pulled or relayed record of
 
 In both tests, members with leases and current tables get validly signed records of silent members that none of them knows, from one member that has just started. Both gaps can be 30 days long.
 
-That also rules out the weaker forms. With 1 or 2 revived members in a group, writes and reads go on, so no promise is at stake. With 3 or more, their places in the group are what keeps the other members from 5 absent votes in the second test.
-So any rule that frees those places sooner than an eviction does, such as a quarantine or a poll of the panel, gives that 404. The wait is the price of P3, and only the authority's signature can end it.
+That also rules out the weaker forms. With 1 or 2 revived members in a group, writes and reads go on, but they use up its tolerance until their evictions. With 3 or more, their places in the group are what keeps the other members from 5 absent votes in the second test.
+So any rule that frees those places without keeping their members as former holders gives that 404.
+
+### Independent check: holds for absent votes
+
+A model that did not write the argument checked it, by reading unless a run is named. No node can tell a forgotten member from a silent holder that restored tables lack, so it must withhold absent votes for both. A rule that applies only to records of the earlier releases fails too: the holders and the backups can be from those releases.
+
+**Gap.** Two sentences, since corrected, claimed more than that.
+
+- "Any rule that frees those places sooner than an eviction gives that 404." An eviction frees them too, and gives no 404, because the evicted members remain former holders. A rule that did both earlier would let writes resume, and still give 503 for missing keys.
+  What forbids it is another run: the unknown members hold leases behind a partition. A poll of their own panels might exclude that. It gains at most the time until their eviction, or until the revocation if they are over a third.
+- "With 1 or 2 revived members, no promise is at stake." They use up the group's tolerance. Beside 2 of them, one stopped member makes writes fail and unwritten keys get 503 until the evictions.
+
+Neither leaves a fix for the row itself: the members must count for absent votes.
