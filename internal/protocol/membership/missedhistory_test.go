@@ -306,6 +306,9 @@ func TestCopyDoesNotCoverALaterActivation(t *testing.T) {
 		process.Resume()
 	}
 	n.expectTombstoneSources(false)
+	n.stopNewcomers(3) // After their evictions, no present member has a lost table.
+	n.scheduler.RunFor(3 * n.file.DepartureTimeout())
+	n.expectTombstoneSources(false)
 }
 
 // Without a lease a member hears of no eviction, for any length of time.
