@@ -56,7 +56,8 @@ So only that window is a limit. With an older backup, such as a nightly one, it 
 - **Argument.** The rule only withholds a lease until an assumed eviction, so it adds no vote. A crash lowers no counter. A liar gains nothing that a false incarnation did not give it.
 - **Tests.** `TestCutOffMembersNoticeOlderBackups`, `TestRolledBackGrantorsRestartNoLease`, and a second case of `TestOutageBesideThreeRunningMembersNeedsNoRevocation`. Each has a mutation.
 - **First form.** With an increment in each departure timeout, the save was often a further blocked call in `TestRequestsBehindBlockedReadsAreBoundedAndAnsweredBusy`. An hour takes a sixth of the saves, and leaves a longer window.
-- **Seeds.** SEEDRESULT
+- **Seeds.** 400 fresh seeds pass, with 5 revocations after an alarm against 4 before. Of 500 with 200 old departures, 499 pass, with 14 against 19. The hourly save changes their random draws.
+  With the save and without the rule, the last 400 have the same numbers of alarms and failed requests, and the same failure: seed 2381 keeps `possible_loss` after 2 losses beside full members and a partition. It also fails without the veto and the count of lost tables.
 - **Cost.** One optional field in the heartbeat reply and in the saved state, and one save in each hour. Members of aa26e3ce send no counter, and count as intact.
 - **A new stall.** The check missed that the second run above can have the same older backups: the others lose power, H is destroyed, and the others are restored. P2 requires 404 there, because only 4 of the group have had a fault.
   So no rule keeps both promises with backups of any age. The counter chooses 503 with `possible_loss` in that run, until H is revoked, over a false 404 in the first. `TestKnownBugRestoresBesideThreeRunningMembers` is expected to fail.

@@ -38,6 +38,7 @@
 - **Cause.** Only the lost tables of listed members counted. The argument was that the same tables are sources without the joins, but that is [a bug too](outdated-tables-hide-an-evicted-holder.md). The commit also inverted the two test cases that guarded against it.
 - **Fix.** The lost table of every present member counts again. Those cases of `TestCopyOfEveryTableDoesNotRepairThreeLosses` and `TestRepairNeedsEveryPresentTable` are restored.
 - **Test.** `TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord`, with a mutation.
+- **On real processes.** Each of the finder's cases that 702b80dc answered with 503 gives 503 again.
 - **Cost.** The stall below.
 
 ## Still open
