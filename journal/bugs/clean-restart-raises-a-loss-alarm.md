@@ -35,3 +35,11 @@ With under 17 members, a start is not confirmed if a newcomer became active whil
 The witnesses must forget, because the enlarged panel can grant a lease without 2/3 of the sealed one. A quorum that grows with the panel was not tried.
 
 A ninth early stop in a row, or a stop after 5 rounds with a lease and no decision, still seals the suspicion.
+
+## Independent check
+
+A model that did not write the fix ran 137 rounds of random restores and 54 of pauses and partitions on real processes. No healthy member was evicted, and `TestEveryHistory` is stricter.
+
+**One known 404 became easier to reach.** 6 of 12 members ran with a private `/dev/shm`, stored records, and returned to a snapshot of their disks, while the seventh holder was stopped. Every build then answers 404, as in `TestKnownBugReturnToRunningMachinesHidesAStoppedHolder`.
+Two early stops used to turn that into 503, and no longer do (2 of 2 runs). With one `/dev/shm` it is 503.
+The fix stays: early stops are ordinary, and that 404 does not depend on them. Untried: a witness remembers the predecessor that each process has claimed, and refutes another claimant.

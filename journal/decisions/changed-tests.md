@@ -281,3 +281,15 @@ Judged by a model that did not write the changes.
 | `TestKnownBugSecondChainAfterALeaveFailsTheAudit` became `TestSecondChainAfterALeavePassesTheAudit` (74bd1a50) | Stricter: it also uses an earlier mirror, and counts the deletions. |
 | The accepted-loss fuzzer allows a third field; fixtures gained fields; retargeted mutations (74bd1a50) | As strict. Each edit disables the same rule. |
 | P5's new sentence, "Nothing is lost if the node has handed its log over at a leave" | No weaker, but it holds only while a kept copy survives. |
+
+## Membership, clean stops and the gateway, up to 23a98cf3
+
+Judged by models that did not write the changes, unless stated.
+
+| Change | Verdict |
+| --- | --- |
+| bc587d94 inverted a case of `TestRepairNeedsEveryPresentTable`, and dropped one of `TestCopyOfEveryTableDoesNotRepairThreeLosses` | **Weaker; restored** in 70e4317b. Those cases guarded against a false 404. |
+| The gateway's tests also fill the new shares of the read budget (ee360b56) | As strict, by reading. That commit raised the deadline of the new `TestFullLogRequestsFurtherFooterDrops` from 2 to 10 minutes. |
+| `TestEveryHistory` has early stops (4b040d89) | Stricter |
+| `TestTamperedDiskMakesRunVoid` alters the record after its node has stopped (d9d0f0ea) | As strict. The test was wrong: the scrub repaired the record in 2 of 40 runs. |
+| "Old members count as entrants" is detected by `TestFurtherSourceKeepsACredibleQuorum` | **Weaker, by its author's reading.** At 5b2281b8 it survived its unchanged script, and then 10 of 10 seeds. The rule is pinned, but nothing shows its effect on a network. |
