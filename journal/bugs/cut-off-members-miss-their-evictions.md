@@ -52,7 +52,7 @@ So only that window is a limit. With an older backup, such as a nightly one, it 
 ## Fixed for older backups: the saved counter
 
 - **Fix.** Each member increments a saved counter once in each scaled hour that it runs, and sends the durable value in its heartbeat replies.
-  A member of the last panel whose counter has decreased counts as replaced (`lease.Round.AddReply`). Unless over 1/3 of that panel remain, a member with a lapsed lease assumes an eviction, and is suspect.
+  A member of the last panel whose counter has decreased counts as replaced (`lease.Round.AddReply`). Unless over 1/3 of that panel remain, or 2/3 while nobody has a lease, a member with a lapsed lease assumes an eviction, and is suspect.
 - **Argument.** The rule only withholds a lease until an assumed eviction, so it adds no vote. A crash lowers no counter. A liar gains nothing that a false incarnation did not give it.
 - **Tests.** `TestCutOffMembersNoticeOlderBackups`, `TestRolledBackGrantorsRestartNoLease`, and a second case of `TestOutageBesideThreeRunningMembersNeedsNoRevocation`. Each has a mutation.
 - **First form.** With an increment in each departure timeout, the save was often a further blocked call in `TestRequestsBehindBlockedReadsAreBoundedAndAnsweredBusy`. An hour takes a sixth of the saves, and leaves a longer window.
@@ -62,3 +62,17 @@ So only that window is a limit. With an older backup, such as a nightly one, it 
 - **A new stall.** The check missed that the second run above can have the same older backups: the others lose power, H is destroyed, and the others are restored. P2 requires 404 there, because only 4 of the group have had a fault.
   So no rule keeps both promises with backups of any age. The counter chooses 503 with `possible_loss` in that run, until H is revoked, over a false 404 in the first. `TestKnownBugRestoresBesideThreeRunningMembers` is expected to fail.
 - **What remains.** Backups from after the last increment that the 3 have seen, which is up to an hour before the partition, or longer if the others restart more often than that.
+
+## Two stalls that the counter has caused
+
+A model that did not write the counter found both on real processes, at 23a98cf3. 702b80dc has neither. It also showed there that the counter ends the false 404.
+
+| Trigger | Result | Cause |
+| --- | --- | --- |
+| A network outage ends the leases of 9 members. Meanwhile 1 is destroyed, and 2 are emptied or restored. | 16 of 16 unwritten keys keep 503, with `possible_loss`, in 5 of 5 runs with 8 to 17 members. | After one decreased counter, a node needs 2/3 of its panel unchanged while nobody has a lease. |
+| 10 of 14 members roll back to aa26e3ce, and start upgraded after an outage in which another is destroyed. | The same for one key, in 2 of 2 runs | aa26e3ce drops the counter, and the others remember its old value. |
+
+**Open.** The tester's patch requires only over 1/3 of the panel with unchanged counters, as a separate condition in `excludesEviction`, and lets a grant without a counter replace the remembered one. Both scripts then pass, and the 404 stays fixed in its script.
+It was not adopted: it relaxes a safety rule, no seeds have run on it, and by reading the 404 returns if over 1/3 of a panel is cut off together. The counter stays, because a stall with an alarm is less bad than that 404.
+
+`TestKnownBugTwoReplacedDisksInALapseImplyAnEviction` and `TestKnownBugRollbackAndUpgradeLookLikeARestore` show the rule's decisions. Neither symptom remains with the patch.

@@ -290,6 +290,7 @@ Judged by models that did not write the changes, unless stated.
 | --- | --- |
 | bc587d94 inverted a case of `TestRepairNeedsEveryPresentTable`, and dropped one of `TestCopyOfEveryTableDoesNotRepairThreeLosses` | **Weaker; restored** in 70e4317b. Those cases guarded against a false 404. |
 | The gateway's tests also fill the new shares of the read budget (ee360b56) | As strict, by reading. That commit raised the deadline of the new `TestFullLogRequestsFurtherFooterDrops` from 2 to 10 minutes. |
+| `TestJoinsAfterAnOutageLeaveASourceOfTombstones` without its cases of 3 or more emptied disks (70e4317b); `TestDisputeTally` with the veto (aaf9a31b) | As strict as at 702b80dc; stricter |
 | `TestEveryHistory` has early stops (4b040d89) | Stricter |
 | `TestTamperedDiskMakesRunVoid` alters the record after its node has stopped (d9d0f0ea) | As strict. The test was wrong: the scrub repaired the record in 2 of 40 runs. |
 | "Old members count as entrants" is detected by `TestFurtherSourceKeepsACredibleQuorum` | **Weaker, by its author's reading.** At 5b2281b8 it survived its unchanged script, and then 10 of 10 seeds. The rule is pinned, but nothing shows its effect on a network. |
