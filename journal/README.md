@@ -185,6 +185,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [The manual, the installation and users' files, checked as a user](decisions/final-check-user.md)
 - [The first pass of the final check](decisions/final-check-first-pass.md)
 - [The final check](decisions/final-check.md)
+- [The final check of the bug fixes](decisions/final-check-bug-fixes.md)
 - [An independent check of checkpoints, revocation, recovery and store format 4](decisions/safety-rule-check.md)
 - [Whether changed fault tests stayed as strict](decisions/changed-tests.md)
 - [How the unlisted defects of aa26e3ce ended](decisions/open-items.md)
@@ -531,6 +532,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K125: one hung disk delayed each confirmation by 14 s](bugs/k125-confirmation-waits-for-a-hung-disk.md)
 - [K126: the denylist leaked, and blocked unrelated entries](bugs/k126-denylist-leaks.md)
 - [A network on too few cores recovers slowly from many evictions](bugs/slow-recovery-on-scarce-cores.md)
+- [An upgraded devnet did not start a node with a full disk](bugs/devnet-upgrade-on-a-full-disk.md)
 - [The allowance file, the token list and the prune log hung requests](bugs/remaining-files-hang-requests.md)
 - [K125, K127: the gateway's own files failed or hung unnoticed](bugs/k127-gateway-files-and-forwarded-ports.md)
 - [K128: valid archives were truncated, refused, or imported but not exportable](bugs/k128-imported-but-not-readable.md)

@@ -47,7 +47,11 @@ func TestOnlyANodeOfAnEarlierReleaseGetsTrustLocalUsersAtItsStart(t *testing.T) 
 	for _, hasTrustSetting := range []bool{true, false} {
 		content, readErr := os.ReadFile(path)
 		writeErr := os.WriteFile(path, bytes.ReplaceAll(content, []byte(trustSettingName+" = true"), nil), 0o600)
+		before, _ := os.Stat(path)
 		addErr := cluster.addTrustSetting(&entry{Name: "node-0", HasTrustSetting: hasTrustSetting})
+		if after, _ := os.Stat(path); !os.SameFile(before, after) {
+			t.Error("the configuration is a new file, which a full disk cannot create")
+		}
 		config, _, err := datadir.ReadConfig[map[string]any](path)
 		if err = errors.Join(readErr, writeErr, addErr, err); err != nil || config.Gateway.TrustLocalUsers == hasTrustSetting {
 			t.Errorf("with HasTrustSetting = %t, the configuration is %+v with the error %v", hasTrustSetting, config.Gateway, err)

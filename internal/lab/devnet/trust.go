@@ -3,6 +3,7 @@ package devnet
 import (
 	"bytes"
 	"debug/buildinfo"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/operator"
-	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
 
@@ -43,7 +43,13 @@ func (c *Cluster) addTrustSetting(node *entry) error {
 	if err != nil || trustSettingPattern.Match(content) {
 		return nil //nolint:nilerr // The node reports a configuration that it cannot read.
 	}
-	return textfile.Write(path, bytes.Replace(content, []byte("[gateway]\n"), []byte("[gateway]\n"+trustSettingName+" = true\n"), 1), 0o600)
+	// The file grows within its block, so that a node with a full disk starts too.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(bytes.Replace(content, []byte("[gateway]\n"), []byte("[gateway]\n"+trustSettingName+" = true\n"), 1))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // newAdminClient returns a client with the administration token of the node name, which may be of a release that gives no proof of it.

@@ -1,0 +1,1 @@
+# The final check of the bug fixes
