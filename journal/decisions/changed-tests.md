@@ -293,4 +293,4 @@ Judged by models that did not write the changes, unless stated.
 | `TestJoinsAfterAnOutageLeaveASourceOfTombstones` without its cases of 3 or more emptied disks (70e4317b); `TestDisputeTally` with the veto (aaf9a31b) | As strict as at 702b80dc; stricter |
 | `TestEveryHistory` has early stops (4b040d89) | Stricter |
 | `TestTamperedDiskMakesRunVoid` alters the record after its node has stopped (d9d0f0ea) | As strict. The test was wrong: the scrub repaired the record in 2 of 40 runs. |
-| "Old members count as entrants" is detected by `TestFurtherSourceKeepsACredibleQuorum` | **Weaker, by its author's reading.** At 5b2281b8 it survived its unchanged script, and then 10 of 10 seeds. The rule is pinned, but nothing shows its effect on a network. |
+| "Old members count as entrants" is detected by `TestFurtherSourceKeepsACredibleQuorum` | **Weaker; restored** by `TestFourCompleteMembersDecideWithoutCheckpoints`, which detects the same edit on a network. No fault of 5b2281b8: with that commit's line removed, the mutant hangs in the busy loop that it fixed, during the script's evictions and before any assertion. So the old script detected only that loop. |

@@ -50,3 +50,26 @@ Each was replayed at a commit where it fails, with a log of every verdict. None 
 `campaign.sh` printed a failure of `TestSeedsWithBatches`, but neither named its seed nor failed. It now does both.
 
 Of 7,400 later fresh seeds, 11001327 had the whole-ring miscount. 31001536 still fails: a member is destroyed while 3 others and a newcomer return from evictions, as in `TestKnownBugReturnersBesideADestroyedMember`, and the check does not count a newcomer's eviction as a fault.
+
+## The campaign at 23a98cf3
+
+No seed showed a loss, a wrong answer or an early deletion beyond the exemptions. Those include a write quorum with a forged receipt, in 174 fresh seeds, 5 aged ones and 2 on 32 rings.
+
+| Tier | First seed | Passed | Needed a revocation after an alarm |
+| --- | --- | --- | --- |
+| Fresh | 41000001 | 19,997 of 20,000 | 387 |
+| Aged, `-sim.departures 2000` | 41100001 | 499 of 500 | 18; 14 accepted the loss of old departures |
+| `-sim.rings 32` | 41200001 | 300 of 300 | 8 |
+| `-sim.founders 210` | 41300001 | 48 of 48 | 0 |
+
+Each failure is a lasting `possible_loss` alarm, and was replayed in the build of `campaign.sh` with a log of each verdict's faulty holders. The check counts 4 of those, and the nodes at least 5. These seeds still fail.
+
+| Seed | Faulty holders | Known issue |
+| --- | --- | --- |
+| 41012364 | 6 members crash, and one outside the group is destroyed. In the reported cell 4 are in the group, and 2 had been displaced about a second earlier. | `TestKnownBugLossBehindACrashedGroup` |
+| 41005876 | 4 members and a newcomer return from evictions, and one outside the group is destroyed. The check does not count a newcomer's eviction. | New: `TestKnownBugLossBehindFiveReturners` |
+| 41013153 | 1 destroyed and 3 crashed. The fifth is destroyed too, but had been displaced a round earlier. Other displaced members still name it, and 2 joins make those sources. | New, with the cause of `TestKnownBugDisplacedMemberCountsAnEarlierCrash`. It has no test: the control of my script raised the alarm too. |
+| Aged 41100396; 2381 with `-sim.departures 200` | 4 destroyed or crashed, and a newcomer. After two snapshots it doubts its earlier tenures until a comparison is complete or has no silent holder. Before that, another node names it as a former holder. | New: `TestKnownBugDisplacedNewcomerCountsAsFaulty` |
+
+None is attributed to 4b040d89, 70e4317b, aaf9a31b or 31ebbc1f. The seeds pass at 5b2281b8, before those commits (41100396 was not run there), but any changed message changes a seed's run.
+Both new tests show their stalls at 5b2281b8 too. For 41012364 and 41013153 the evidence is only the log: each faulty holder had crashed or was destroyed.

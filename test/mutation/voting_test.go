@@ -7,6 +7,7 @@ func init() {
 		{"2 complete sources", byEnumeration, []edit{{"rules/voting/entrant.go", "len(selected)+1 ==", "len(selected)+2 =="}}},
 		{"lying successors complete a cell", detectByTest("testing/sim", "TestLyingSuccessorsHideNoRecord/2 liars"), []edit{{"rules/voting/entrant.go", "quorum.Intersecting+quorum.MaxMissing ||", "quorum.Intersecting+quorum.MaxMissing-1 ||"}}},
 		{"old members count as entrants", detectByTest("rules/voting", "TestFurtherSourceKeepsACredibleQuorum"), []edit{{"rules/voting/entrant.go", "if !isReported && (", "if false && !isReported && ("}}},
+		{"only 5 complete members decide a cell", detectByTest("testing/sim", "TestFourCompleteMembersDecideWithoutCheckpoints"), []edit{{"rules/voting/entrant.go", "if !isReported && (", "if false && !isReported && ("}}},
 		{"lying newcomer dismisses a holder", detectByTest("testing/sim", "TestLyingNewcomerHidesNoRecord"), []edit{{"rules/voting/faulty.go", "continuous = slices.DeleteFunc(continuous, s.isEntrant)", "continuous = slices.Clip(continuous)"}}},
 		{"5 faulty holders", byEnumeration, []edit{{"rules/voting/faulty.go", ">= quorum.Write", "> quorum.Write"}}},
 		{"4 faulty holders are too many", byEnumeration, []edit{

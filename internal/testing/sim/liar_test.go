@@ -103,3 +103,25 @@ func TestOldEvictionsDoNotBlockEmptyDisks(t *testing.T) {
 		f.require(f.nearest[6].run.node.GetStatus().Synchronized, "%v is not synchronized", f.nearest[6])
 	})
 }
+
+// 3 members lose their disks after 2 evictions, and no checkpoint can be fetched. With 5 faulty holders, only the 4 complete members decide the cell.
+func TestFourCompleteMembersDecideWithoutCheckpoints(t *testing.T) {
+	t.Parallel()
+	runGuardTest(t, "script", 17, func(f *guardFixture) {
+		f.dropAllRequests(wire.MethodVerifyCheckpoints)
+		evicted, emptied := f.nearest[:2], f.nearest[2:5]
+		for _, m := range evicted {
+			f.destroyMember(m)
+		}
+		f.waitForActiveCount(f.nearest[2:], len(f.members)-len(evicted))
+		f.sleep(settleDuration)
+		for _, m := range emptied {
+			f.wipeDisk(m)
+		}
+		f.restartAfter(0, emptied...)
+		f.expectLossAlarm("after the replacements", 2*f.networkFile.DepartureTimeout(), false)
+		for _, m := range emptied {
+			f.require(m.run.node.GetStatus().Synchronized, "%v is not synchronized", m)
+		}
+	})
+}

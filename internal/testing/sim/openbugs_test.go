@@ -103,6 +103,19 @@ func TestKnownBugLostCheckpointsAfterAnOldEviction(t *testing.T) {
 	})
 }
 
+// The destroyed member has never been in the group, but 5 suspect returners leave only rule 3, which counts every nearby eviction.
+func TestKnownBugLossBehindFiveReturners(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "loss-behind-a-crashed-group", 24, func(f *guardFixture) error {
+		destroyed, returners := f.nearest[groupSize+writeQuorum], f.nearest[:writeQuorum]
+		f.destroyMember(destroyed)
+		f.isolateMembers(returners)
+		f.waitForEvictions(f.getFarthest(), returners)
+		f.removeFilters()
+		return f.describeUndecidedRead(destroyed)
+	})
+}
+
 // No disk has lost anything but the destroyed one, and no process has restarted.
 func TestKnownBugReturnersBesideADestroyedMember(t *testing.T) {
 	t.Parallel()
