@@ -157,6 +157,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 
 ## Benchmarks
 
+- [What the bug fixes cost: 23a98cf3 against aa26e3ce](decisions/costs-of-the-bug-fixes.md)
 - [What the fixes after c80ea2a7 cost](decisions/costs-after-c80ea2a7.md)
 - [The speed work against aa26e3ce, on one machine](decisions/speed-benchmarks.md)
 - [The baseline](decisions/baseline.md)
