@@ -294,3 +294,5 @@ Judged by models that did not write the changes, unless stated.
 | `TestEveryHistory` has early stops (4b040d89) | Stricter |
 | `TestTamperedDiskMakesRunVoid` alters the record after its node has stopped (d9d0f0ea) | As strict. The test was wrong: the scrub repaired the record in 2 of 40 runs. |
 | "Old members count as entrants" is detected by `TestFurtherSourceKeepsACredibleQuorum` | **Weaker; restored** by `TestFourCompleteMembersDecideWithoutCheckpoints`, which detects the same edit on a network. No fault of 5b2281b8: with that commit's line removed, the mutant hangs in the busy loop that it fixed, during the script's evictions and before any assertion. So the old script detected only that loop. |
+| "Three reporters outweigh the panel" is detected by `TestDisputeTally` | As strict, by its author's reading. The veto of aaf9a31b also stops that forgery, so the network's test now detects a second mutation, which removes both rules. |
+| "Newcomers hide grants without a revocation" is detected by `TestEvictionsThatHiddenGrantsAllow` | **Weaker, by its author's reading.** It survived its unchanged script at ade5a06f, with 8 of 8 seeds, for a reason that was not found. The rule is pinned, but nothing shows its effect on a network. |

@@ -2,7 +2,11 @@ package mutation
 
 func init() {
 	registerMutations("eviction", []mutation{
-		{"three reporters outweigh the panel", detectByTest("protocol/membership", "TestThreeMembersCannotForgeAnEviction"), []edit{
+		{"three reporters outweigh the panel", detectByTest("rules/lease", "TestDisputeTally"), []edit{
+			{"rules/lease/dispute.go", " && t.AgreeingCount >= quorum.TwoThirds(t.AgreeingCount+t.ObjectingCount+t.SilentCount)", ""},
+		}},
+		{"three reporters outweigh the panel and its veto", detectByTest("protocol/membership", "TestThreeMembersCannotForgeAnEviction"), []edit{
+			{"rules/lease/dispute.go", "t.hasEvictionQuorum() && !t.isVetoed() ||", "t.hasEvictionQuorum() ||"},
 			{"rules/lease/dispute.go", " && t.AgreeingCount >= quorum.TwoThirds(t.AgreeingCount+t.ObjectingCount+t.SilentCount)", ""},
 		}},
 		{"returners outvote their evictions", detectByTest("protocol/membership", "TestReturnersDoNotOutvoteTheirEvictions"), []edit{

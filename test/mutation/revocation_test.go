@@ -20,7 +20,7 @@ func init() {
 		{"five members may be unaware of a newcomer", detectByTest("testing/sim", "TestJoinsAfterEvictionsDoNotSplitTheNetwork"), []edit{
 			{"rules/lease/rules.go", "quorum.Absent-1)", "quorum.Absent-1) + 1"},
 		}},
-		{"newcomers hide grants without a revocation", detectByTest("testing/sim", "TestNewcomersEvictTheLostFounders"), []edit{
+		{"newcomers hide grants without a revocation", detectByTest("rules/lease", "TestEvictionsThatHiddenGrantsAllow"), []edit{
 			{"rules/lease/hidden.go", "revokedCount == 0 || ", ""},
 		}},
 		{"newcomer activates although it cannot be confirmed", detectByTest("protocol/membership", "TestNewcomerOfASmallNetworkWaitsForFivePossibleLeaseHolders"), []edit{
