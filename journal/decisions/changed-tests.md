@@ -296,3 +296,5 @@ Judged by models that did not write the changes, unless stated.
 | "Old members count as entrants" is detected by `TestFurtherSourceKeepsACredibleQuorum` | **Weaker; restored** by `TestFourCompleteMembersDecideWithoutCheckpoints`, which detects the same edit on a network. No fault of 5b2281b8: with that commit's line removed, the mutant hangs in the busy loop that it fixed, during the script's evictions and before any assertion. So the old script detected only that loop. |
 | "Three reporters outweigh the panel" is detected by `TestDisputeTally` | As strict, by its author's reading. The veto of aaf9a31b also stops that forgery, so the network's test now detects a second mutation, which removes both rules. |
 | "Newcomers hide grants without a revocation" is detected by `TestEvictionsThatHiddenGrantsAllow` | **Weaker, by its author's reading.** It survived its unchanged script at ade5a06f, with 8 of 8 seeds, for a reason that was not found. The rule is pinned, but nothing shows its effect on a network. |
+| The simulator reuses the listing of an unchanged store (8e5bbf6e) | As strict. Blocks are immutable, so every write, damage or truncation changes what it compares. |
+| P2 names the 451 of a denylist (d2622bae) | Slightly weaker as worded, although the denylist was documented already. |

@@ -8,6 +8,7 @@ Everything shared one 32-core VM, at a load average of 100 to 190. [The costs](c
 | 32 scenarios on 1 ring | **31 pass.** `upgrade` found that bug of the devnet, and passes with its fix. |
 | The 30 without an upgrade on 32 rings | 30 pass. |
 | The soak: 45,651 acknowledged writes, 319,351 reads, 378,109 deletions | P1 to P7 held. 1 write failed although at most 2 of its group were down. |
+| `turnover.toml`: 175 processes, of which 45 are destroyed, and 83,875 deletions | P1 to P7 held without a revocation. **27,718 deletions are unverified,** which the checker excuses by a fault of the pruner or the notaries. |
 | [Seeds](seed-campaigns.md#the-campaign-at-23a98cf3): fresh; aged; on 32 rings; wide | **19,997** of 20,000; **499** of 500; 300 of 300; 48 of 48. The 4 failures are lasting `possible_loss` alarms. They needed 387, 18, 8 and 0 revocations. |
 | The README's test command on 2 cores | Passed in 32 minutes. The simulator took 1,362 of its 1,800 s. |
 | 193 reproduction scripts | 192 pass. `power_loss_one_missing.py` is `TestKnownBugRestartWithOneMemberMissing`. |

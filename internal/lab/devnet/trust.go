@@ -48,7 +48,12 @@ func (c *Cluster) addTrustSetting(node *entry) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(bytes.Replace(content, []byte("[gateway]\n"), []byte("[gateway]\n"+trustSettingName+" = true\n"), 1))
+	updated := bytes.Replace(content, []byte("[gateway]\n"), []byte("[gateway]\n"+trustSettingName+" = true\n"), 1)
+	// Only the end can need a new block, so a failure there leaves the earlier content whole.
+	if _, err = file.WriteAt(updated[len(content):], int64(len(content))); err != nil {
+		return errors.Join(err, file.Truncate(int64(len(content))), file.Close())
+	}
+	_, err = file.WriteAt(updated, 0)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
