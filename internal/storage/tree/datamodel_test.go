@@ -125,15 +125,15 @@ func TestPathMayEndAtABlockOfAnyCodec(t *testing.T) {
 }
 
 func TestImportRefusesADirectoryThatCannotBeListed(t *testing.T) {
-	links := make([]*ipld.Link, 1025)
+	links := make([]Link, 1025)
 	for index := range links {
-		links[index] = &ipld.Link{Name: fmt.Sprintf("%0220d", index), Cid: merkledag.NewRawNode(nil).Cid()}
+		links[index] = Link{Name: fmt.Sprintf("%0220d", index), CID: merkledag.NewRawNode(nil).Cid()}
 	}
 	for maxBytes, isAccepted := range map[int64]bool{shardThresholdSize: false, 4 * shardThresholdSize: true} {
 		store := memoryStore{}
-		root, err := buildDirectory(t.Context(), &blockService{store: store.store}, links, maxBytes)
+		root, err := (&partialDirectory{links: links}).storeBlocks(t.Context(), &blockService{store: store.store}, maxBytes)
 		if (err == nil) != isAccepted {
-			t.Fatalf("with maxBytes %d, buildDirectory returned %v", maxBytes, err)
+			t.Fatalf("with maxBytes %d, storeBlocks returned %v", maxBytes, err)
 		} else if isAccepted {
 			must(must(Resolve(t.Context(), store.fetch, root.Cid())).ListLinks(t.Context(), maxBytes))
 		}

@@ -159,11 +159,16 @@ func (e Entry) ListLinks(ctx context.Context, maxBytes int64) ([]Link, error) {
 	}
 	slices.SortFunc(links, func(a, b Link) int { return strings.Compare(a.Name, b.Name) })
 	for index, link := range links {
-		if link.Name == "" || link.Name == "." || link.Name == ".." || strings.ContainsAny(link.Name, "/\x00") || index > 0 && link.Name == links[index-1].Name {
+		if !isValidName(link.Name) || index > 0 && link.Name == links[index-1].Name {
 			return nil, fmt.Errorf("%w: directory %s has the invalid or repeated name %.300q", ErrInvalid, e.CID, link.Name)
 		}
 	}
 	return links, nil
+}
+
+// isValidName reports whether name is a single path component.
+func isValidName(name string) bool {
+	return name != "" && name != "." && name != ".." && !strings.ContainsAny(name, "/\x00")
 }
 
 func newDepthError(id cid.Cid) error {

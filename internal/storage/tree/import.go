@@ -2,7 +2,6 @@ package tree
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/ipfs/boxo/ipld/merkledag"
 	"github.com/ipfs/boxo/ipld/unixfs"
-	"github.com/ipfs/boxo/ipld/unixfs/hamt"
 	"github.com/ipfs/boxo/ipld/unixfs/importer/balanced"
 	"github.com/ipfs/boxo/ipld/unixfs/importer/helpers"
 	"github.com/ipfs/go-cid"
@@ -58,7 +56,7 @@ func (i Importer) Import(ctx context.Context, path string) (cid.Cid, error) {
 		}
 		ctx, stopScanner := context.WithCancel(ctx)
 		defer stopScanner()
-		return i.importDirectory(ctx, service, startScanner(ctx, path, i.SkipName))
+		return i.importDirectory(ctx, service, startScanner(ctx, path, 0, i.SkipName))
 	})
 }
 
@@ -101,7 +99,15 @@ func (i Importer) startRoot() error {
 	return i.BeforeRoot()
 }
 
-func (i Importer) importEntry(ctx context.Context, service *blockService, entries *scanner, entry scannedEntry) (ipld.Node, error) {
+func (i Importer) importEntry(ctx context.Context, service *blockService, entries *scanner, entry scannedEntry) (Link, error) {
+	node, err := i.importNode(ctx, service, entries, entry)
+	if err != nil {
+		return Link{}, err
+	}
+	return makeLink(entry.Name(), node)
+}
+
+func (i Importer) importNode(ctx context.Context, service *blockService, entries *scanner, entry scannedEntry) (ipld.Node, error) {
 	if entry.node != nil {
 		return entry.node, service.Add(ctx, entry.node)
 	}
@@ -151,60 +157,31 @@ func importSymlink(ctx context.Context, service *blockService, path string) (ipl
 	return node, service.Add(ctx, node)
 }
 
-// importDirectory takes entries up to the end of the current directory.
-func (i Importer) importDirectory(ctx context.Context, service *blockService, entries *scanner) (ipld.Node, error) {
-	var links []*ipld.Link
+// visitEntries takes entries up to the end of the current directory. visit must take those of a subdirectory.
+func (i Importer) visitEntries(entries *scanner, visit func(scannedEntry) error) error {
 	for {
 		entry := entries.takeEntry()
 		switch {
-		case entry.err != nil:
-			return nil, entry.err
-		case entry.DirEntry == nil:
-			return buildDirectory(ctx, service, links, maxDirectoryBytes)
+		case entry.err != nil || entry.DirEntry == nil:
+			return entry.err
 		case !entry.IsDir() && i.SkipFile != nil && i.SkipFile(entry.path, entry.DirEntry):
 			continue
 		}
-		node, err := i.importEntry(ctx, service, entries, entry)
-		if err != nil {
-			return nil, err
+		if err := visit(entry); err != nil {
+			return err
 		}
-		link, err := ipld.MakeLink(node)
-		if err != nil {
-			return nil, err
-		}
-		link.Name, links = entry.Name(), append(links, link)
 	}
 }
 
-// buildDirectory stores the blocks of a directory with links. boxo's Directory gives the same ones, but searches all links at each addition.
-// It fails if ListLinks would with maxBytes.
-func buildDirectory(ctx context.Context, service *blockService, links []*ipld.Link, maxBytes int64) (ipld.Node, error) {
-	linkBytes := 0
-	for _, link := range links {
-		linkBytes += len(link.Name) + link.Cid.ByteLen()
-	}
-	if linkBytes <= shardThresholdSize {
-		node := unixfs.EmptyDirNode()
-		if err := errors.Join(node.SetCidBuilder(merkledag.V1CidPrefix()), node.SetLinks(links)); err != nil {
-			return nil, err
-		}
-		return node, service.Add(ctx, node)
-	}
-	var shardBytes int64
-	shard, err := hamt.NewShard(&blockService{store: func(id cid.Cid, block record.Record) error {
-		if shardBytes += getBlockCost(len(block.Data)); shardBytes > maxBytes {
-			return fmt.Errorf("the index of a directory with %d entries exceeds the limit of %d bytes; divide it into subdirectories", len(links), maxBytes)
-		}
-		return service.store(id, block)
-	}}, shardLinkCount)
+func (i Importer) importDirectory(ctx context.Context, service *blockService, entries *scanner) (ipld.Node, error) {
+	var directory partialDirectory
+	err := i.visitEntries(entries, func(entry scannedEntry) error {
+		link, err := i.importEntry(ctx, service, entries, entry)
+		directory.links = append(directory.links, link)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	shard.SetCidBuilder(merkledag.V1CidPrefix())
-	for _, link := range links {
-		if err := shard.SetLink(ctx, link.Name, link); err != nil {
-			return nil, err
-		}
-	}
-	return shard.Node()
+	return directory.storeBlocks(ctx, service, maxDirectoryBytes)
 }

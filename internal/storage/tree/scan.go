@@ -44,12 +44,12 @@ type scanner struct {
 	pending, received []scannedEntry
 }
 
-// startScanner starts goroutines that end with ctx. skipName is Importer.SkipName.
-func startScanner(ctx context.Context, path string, skipName func(path, name string) bool) *scanner {
+// startScanner starts goroutines that end with ctx. The directory at path has depth in its tree, and skipName is Importer.SkipName.
+func startScanner(ctx context.Context, path string, depth int, skipName func(path, name string) bool) *scanner {
 	s := &scanner{ctx: ctx, skipName: skipName, ordered: make(chan scannedGroup, scanAheadCount), unread: make(chan scannedGroup, scanAheadCount)}
 	go func() {
 		defer close(s.unread)
-		s.scanDirectory(path, 1)
+		s.scanDirectory(path, depth+1)
 		s.submitPending()
 	}()
 	for range scanWorkerCount {
