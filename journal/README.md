@@ -632,3 +632,4 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A registrar gave late starters the same gaps](bugs/registrar-forgets-late-starters.md)
 - [Small reads widened the read window](bugs/small-reads-widen-the-read-window.md)
 - [A starting node closed its connections to its neighbours](bugs/starting-node-evicts-neighbors.md)
+- [Anonymous visitors got every volunteer's address](bugs/k167-addresses-of-volunteers.md)

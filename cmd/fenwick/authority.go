@@ -179,6 +179,10 @@ func newAdmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(members) > 0 && !slices.ContainsFunc(members, func(member api.Member) bool { return len(member.Addresses) > 0 }) {
+			command.PrintErrln("Warning: the gateway shows addresses only to its operator, so the certificate's contacts may be out of date. " +
+				"Set FENWICK_TOKEN to its gateway.token or admin.token.")
+		}
 		issuer, err := authority.Open(flags.directory)
 		if err != nil {
 			return err

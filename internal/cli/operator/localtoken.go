@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/client"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/server/node"
 	"github.com/fenwick-commons/fenwick/internal/server/tokens"
@@ -116,7 +117,7 @@ func (t *localTokenTransport) RoundTrip(request *http.Request) (*http.Response, 
 		return authorized.RoundTrip(request)
 	}
 	response, err := t.anonymous.RoundTrip(request)
-	if err != nil || response.StatusCode != http.StatusUnauthorized && response.StatusCode != http.StatusTooManyRequests {
+	if err != nil || !dependsOnToken(response) {
 		return response, err
 	}
 	authorized, err := t.findTransport(request.Context())
@@ -132,6 +133,11 @@ func (t *localTokenTransport) RoundTrip(request *http.Request) (*http.Response, 
 		return nil, err
 	}
 	return authorized.RoundTrip(repeated)
+}
+
+// dependsOnToken reports whether a request with the administration token could get another response.
+func dependsOnToken(response *http.Response) bool {
+	return response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusTooManyRequests || response.Header.Get(schema.WithheldHeader) != ""
 }
 
 // findTransport returns nil if this user has no token for the gateway, and an error only if the gateway has not answered or is busy.

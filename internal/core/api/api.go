@@ -55,8 +55,12 @@ type Node interface {
 	// CollectReceipts asks the holders of up to receipt.MaxKeyCount keys to sign, and returns one record per key, in order.
 	CollectReceipts(keys []record.Key) receipt.Document
 	GetStatus() Status
-	// IterateMembers yields a snapshot of the member table in ascending order of position, departed members included.
-	IterateMembers() iter.Seq[Member]
+	// IterateMembers yields a snapshot of the member table in ascending order from the position start, departed members included.
+	IterateMembers(start placement.Position) iter.Seq[Member]
+	// ListNeighbors returns the node itself and the holders with which it can share a close group. Its cost does not depend on the table's size.
+	ListNeighbors() []Member
+	// FindMembers returns the present members among positions, in the same order.
+	FindMembers(positions []placement.Position) []Member
 	// SyncMembers exchanges the member table with other members, and returns ErrRefused if that has failed.
 	SyncMembers() error
 	// ListEntries returns the first limit locally stored records within bounds, in ascending order.

@@ -8,6 +8,9 @@ import (
 // MaxAnonymousCheckCount is the most keys of a CheckRequest that lacks a required token.
 const MaxAnonymousCheckCount = 32
 
+// WithheldHeader marks a response that lacks the members' addresses, because the request has no token of the operator.
+const WithheldHeader = "Fenwick-Withheld"
+
 // WriteResponse is the response to the upload of a record.
 type WriteResponse struct {
 	api.WriteResult

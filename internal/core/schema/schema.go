@@ -3,6 +3,7 @@ package schema
 
 import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
@@ -39,6 +40,8 @@ type Error struct {
 // MemberList is the response of GET /v1/members.
 type MemberList struct {
 	Members []api.Member `json:"members"`
+	// Next is the "start" of the following page. It is nil unless the request's "limit" has left members out.
+	Next *placement.Position `json:"next,omitempty"`
 }
 
 // CheckRequest is the body of POST /v1/check and POST /v1/receipts.

@@ -23,6 +23,7 @@ const (
 	maxSampleCount = 720
 	// neighborCount is the number of members shown on each side of the node: those that share a close group with it, and that it probes.
 	neighborCount    = quorum.GroupSize - 1
+	maxBlockerCount  = 32
 	recentBatchCount = 10
 
 	// dashboardPolicy may allow 'self', because stored content never has a script or stylesheet type and nosniff is set.
@@ -59,8 +60,10 @@ func newSurplusSample(now time.Time, status api.Status) surplusSample {
 type dashboardDocument struct {
 	Status api.Status `json:"status"`
 	// Neighbors are in their order on the ring RingIndex, and include the node itself.
-	RingIndex      int                     `json:"ring_index"`
-	Neighbors      []api.Member            `json:"neighbors"`
+	RingIndex int          `json:"ring_index"`
+	Neighbors []api.Member `json:"neighbors"`
+	// Blockers are the first maxBlockerCount members that block pruning and are not among Neighbors.
+	Blockers       []api.Member            `json:"blockers"`
 	SurplusHistory []surplusSample         `json:"surplus_history"`
 	RecentBatches  []prunelog.BatchSummary `json:"recent_batches"`
 	// PruneLogError is set if RecentBatches could not be read.
@@ -69,11 +72,8 @@ type dashboardDocument struct {
 
 type dashboard struct {
 	node              api.Node
-	budget            *readBudget
 	pruneLogDirectory string
 	pruneLogCalls     *sched.CallLimiter
-	// tableMutex lets one request at a time hold a copy of the member table.
-	tableMutex sync.Mutex
 
 	historyMutex sync.Mutex
 	history      []surplusSample
@@ -119,29 +119,50 @@ func (d *dashboard) listRecentBatches(prunedCount int64) (_ []prunelog.BatchSumm
 	return replaceNil(d.recentBatches), err
 }
 
-// serve shows the ring that the query parameter "ring" names, or else the first ring that the node is on.
-func (d *dashboard) serve(w http.ResponseWriter, r *http.Request) (err error) {
+func (g *Gateway) serveDashboard(w http.ResponseWriter, r *http.Request) error {
+	document := g.dashboard.buildDocument(r.URL.Query().Get("ring"))
+	if g.access.withholdAddresses(w, r) {
+		for _, members := range [][]api.Member{document.Neighbors, document.Blockers} {
+			for index := range members {
+				members[index].Addresses = []string{}
+			}
+		}
+	}
+	return g.writeRedactedDocument(w, r, document)
+}
+
+// buildDocument shows the ring whose index is requestedRing, or else the first ring that the node is on.
+func (d *dashboard) buildDocument(requestedRing string) dashboardDocument {
 	status := getStatus(d.node)
 	ringIndex, prefixes := -1, status.RingPositions.GetPrefixes()
 	for index := range prefixes.GetRingCount() {
-		if prefixes.HasRing(index) && (ringIndex < 0 || strconv.Itoa(index) == r.URL.Query().Get("ring")) {
+		if prefixes.HasRing(index) && (ringIndex < 0 || strconv.Itoa(index) == requestedRing) {
 			ringIndex = index
 		}
 	}
-	document := dashboardDocument{Status: status, RingIndex: ringIndex, Neighbors: d.listNeighbors(status.Position, ringIndex)}
+	document := dashboardDocument{Status: status, RingIndex: ringIndex, Neighbors: selectNeighbors(d.node.ListNeighbors(), status.Position, ringIndex)}
+	document.Blockers = replaceNil(d.node.FindMembers(listOtherBlockers(status.BlockedCells, document.Neighbors)))
+	var err error
 	if document.RecentBatches, err = d.listRecentBatches(status.PrunedCount); err != nil {
 		document.PruneLogError = err.Error()
 	}
 	d.historyMutex.Lock()
 	document.SurplusHistory = append(slices.Clone(d.history), newSurplusSample(time.Now(), status))
 	d.historyMutex.Unlock()
-	return d.budget.writeDocument(w, document)
+	return document
 }
 
-func (d *dashboard) listNeighbors(position placement.Position, ringIndex int) []api.Member {
-	d.tableMutex.Lock()
-	defer d.tableMutex.Unlock()
-	return selectNeighbors(slices.Collect(d.node.IterateMembers()), position, ringIndex)
+// listOtherBlockers returns up to maxBlockerCount members that block cells and are not among neighbors.
+func listOtherBlockers(cells []api.BlockedCell, neighbors []api.Member) (positions []placement.Position) {
+	for _, cell := range cells {
+		for _, blocker := range cell.Members {
+			isNeighbor := slices.ContainsFunc(neighbors, func(member api.Member) bool { return member.Position == blocker.Position })
+			if !cell.IsWaiting && !isNeighbor && len(positions) < maxBlockerCount && !slices.Contains(positions, blocker.Position) {
+				positions = append(positions, blocker.Position)
+			}
+		}
+	}
+	return positions
 }
 
 // selectNeighbors returns up to neighborCount present members on each side of the member at position, on the ring ringIndex.

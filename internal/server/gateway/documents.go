@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -60,27 +59,4 @@ func encodeJSON(document any) ([]byte, error) {
 		return nil, fmt.Errorf("encode %T: %w", document, err)
 	}
 	return append(body, '\n'), nil
-}
-
-// serveMembers streams a schema.MemberList, and holds one encoded member at a time.
-func (g *Gateway) serveMembers(w http.ResponseWriter, r *http.Request) error {
-	writeBody(w, http.StatusOK, jsonType, nil)
-	if r.Method == http.MethodHead {
-		return nil
-	}
-	body, separator := bufio.NewWriterSize(w, streamBufferBytes), ""
-	_, _ = body.WriteString(`{"members":[`)
-	for member := range g.node.IterateMembers() {
-		encoded, err := json.Marshal(&member)
-		if err == nil {
-			_, err = fmt.Fprintf(body, "%s%s", separator, encoded)
-		}
-		if err != nil {
-			panic(http.ErrAbortHandler)
-		}
-		separator = ","
-	}
-	_, _ = body.WriteString("]}\n")
-	_ = body.Flush() // The client has gone.
-	return nil
 }

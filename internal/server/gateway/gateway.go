@@ -3,6 +3,7 @@
 // Invariants:
 //   - The node receives a record only after its whole body has arrived and has been hashed.
 //   - Stored bytes are never served with a media type that a browser executes.
+//   - Only the operator gets a member's address.
 //   - Every request other than GET and HEAD passes the checks of accessPolicy.identifyWriter.
 //   - The node receives a record only through admitUpload, and is asked for one only through withholdingNode.
 package gateway
@@ -108,7 +109,6 @@ func New(config Config) *Gateway {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	documentBudget := newReadBudget()
 	healthNode := &gatewayHealthNode{Node: config.Node, denylist: config.Denylist, lacksAdminToken: config.AdminToken == "" && config.DataDirectory != ""}
 	config.Node = healthNode
 	g := &Gateway{
@@ -128,7 +128,7 @@ func New(config Config) *Gateway {
 		accessLog:            accessLog{path: config.AccessLogPath, hasAllUploads: config.LogsAllUploads},
 		uploadBudget:         semaphore.NewWeighted(budgetBytes),
 		readBudget:           newReadBudget(),
-		documentBudget:       documentBudget,
+		documentBudget:       newReadBudget(),
 		checkBudget:          semaphore.NewWeighted(maxConcurrentChecks),
 		anonymousCheckBudget: semaphore.NewWeighted(maxConcurrentAnonymousChecks),
 		limiters:             newRateLimiters(),
@@ -136,7 +136,7 @@ func New(config Config) *Gateway {
 		stallTimeout:         defaultStallTimeout,
 		headRetryTimeout:     defaultHeadRetryTimeout,
 		metrics:              newMetrics(config.Node),
-		dashboard:            &dashboard{pruneLogCalls: newDiskCalls(defaultDiskCallTimeout), node: config.Node, budget: documentBudget, pruneLogDirectory: config.PruneLogDirectory},
+		dashboard:            &dashboard{pruneLogCalls: newDiskCalls(defaultDiskCallTimeout), node: config.Node, pruneLogDirectory: config.PruneLogDirectory},
 		routes:               http.NewServeMux(),
 	}
 	for pattern, serve := range g.listRoutes() {
@@ -181,7 +181,7 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /v1/prune-log/{name}": g.documentBudget.limitStream(g.work.limitStream(g.servePruneLogFile)),
 		"GET /ipfs/{path...}":      g.serveTree,
 		"GET /ipfs":                g.serveTree, // The ServeMux would redirect to an absolute path.
-		"GET /v1/dashboard":        g.work.limitDocument(g.dashboard.serve),
+		"GET /v1/dashboard":        g.work.limitDocument(g.serveDashboard),
 		"GET /{$}":                 newAssetHandler("dashboard.html", "text/html; charset=utf-8"),
 		"GET /dashboard.js":        newAssetHandler("dashboard.js", "text/javascript; charset=utf-8"),
 		"GET /dashboard.css":       newAssetHandler("dashboard.css", "text/css; charset=utf-8"),

@@ -18,8 +18,8 @@ func getStatus(node api.Node) api.Status {
 	return status
 }
 
-func (g *Gateway) serveStatus(w http.ResponseWriter, _ *http.Request) error {
-	return g.documentBudget.writeDocument(w, getStatus(g.node))
+func (g *Gateway) serveStatus(w http.ResponseWriter, r *http.Request) error {
+	return g.writeRedactedDocument(w, r, getStatus(g.node))
 }
 
 func (g *Gateway) syncMembers(w http.ResponseWriter, _ *http.Request) error {

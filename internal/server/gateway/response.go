@@ -116,11 +116,12 @@ func (g *Gateway) writeError(w http.ResponseWriter, r *http.Request, err error) 
 	case schema.CodeInternal:
 		g.logger.Error("gateway request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 	}
+	message := string(g.access.redactHosts(w, r, []byte(err.Error())))
 	if status := statusByCode[code]; isFromBrowser(r) {
-		_ = writePage(w, status, "error", errorPage{http.StatusText(status), adviceByCode[code], err.Error()}) // The client has gone.
+		_ = writePage(w, status, "error", errorPage{http.StatusText(status), adviceByCode[code], message}) // The client has gone.
 		return
 	}
-	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: err.Error()}) // Two strings always encode.
+	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: message}) // Two strings always encode.
 }
 
 // writeJSON returns an error only if document cannot be encoded. A failed write means that the client has gone.

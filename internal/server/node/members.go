@@ -7,20 +7,38 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 )
 
-// ListMembers returns what IterateMembers yields.
-func (n *Node) ListMembers() []api.Member { return slices.Collect(n.IterateMembers()) }
+// ListMembers returns the whole member table, as IterateMembers yields it.
+func (n *Node) ListMembers() []api.Member {
+	return slices.Collect(n.IterateMembers(placement.Position{}))
+}
 
 // IterateMembers implements api.Node.
-func (n *Node) IterateMembers() iter.Seq[api.Member] {
+func (n *Node) IterateMembers(start placement.Position) iter.Seq[api.Member] {
 	return func(yield func(api.Member) bool) {
 		for _, member := range n.membership.ListMembers() {
-			if !yield(n.describeMember(member)) {
+			if member.Position().Compare(start) >= 0 && !yield(n.describeMember(member)) {
 				return
 			}
 		}
 	}
+}
+
+// ListNeighbors implements api.Node.
+func (n *Node) ListNeighbors() []api.Member {
+	view := n.membership.GetLocalState().View
+	return append(n.FindMembers(view.Ring.ListNeighbors(n.config.Certificate.GetRingPositions(), quorum.GroupSize-1)), n.describeMember(view.Self))
+}
+
+// FindMembers implements api.Node.
+func (n *Node) FindMembers(positions []placement.Position) (rows []api.Member) {
+	for _, member := range n.membership.GetLocalState().View.GetMembers(positions) {
+		rows = append(rows, n.describeMember(member))
+	}
+	return rows
 }
 
 func (n *Node) describeMember(member *identity.Member) api.Member {

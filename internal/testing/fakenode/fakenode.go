@@ -141,7 +141,23 @@ func (n *Node) GetStatus() api.Status {
 }
 
 // IterateMembers implements api.Node.
-func (n *Node) IterateMembers() iter.Seq[api.Member] { return slices.Values(n.Members) }
+func (n *Node) IterateMembers(start placement.Position) iter.Seq[api.Member] {
+	index, _ := slices.BinarySearchFunc(n.Members, start, func(member api.Member, start placement.Position) int { return member.Position.Compare(start) })
+	return slices.Values(n.Members[index:])
+}
+
+// ListNeighbors implements api.Node. Every member is a neighbor.
+func (n *Node) ListNeighbors() []api.Member { return slices.Clone(n.Members) }
+
+// FindMembers implements api.Node.
+func (n *Node) FindMembers(positions []placement.Position) (members []api.Member) {
+	for _, position := range positions {
+		if index := slices.IndexFunc(n.Members, func(member api.Member) bool { return member.Position == position }); index >= 0 {
+			members = append(members, n.Members[index])
+		}
+	}
+	return members
+}
 
 // ListEntries implements api.Node.
 func (n *Node) ListEntries(bounds record.Range, limit int) (entries []record.Entry) {

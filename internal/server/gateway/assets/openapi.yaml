@@ -185,9 +185,14 @@ paths:
     get:
       operationId: listMembers
       summary: List the member table in ascending order of position
+      description: Without a token of the operator, `addresses` is empty, and the response has the header `Fenwick-Withheld`.
+      parameters:
+        - {name: start, in: query, description: The lowest position to list., schema: *hex}
+        - {name: limit, in: query, description: The most members to list. The default is all., schema: {type: integer, minimum: 1}}
       responses:
+        default: *error
         "200":
-          description: All members, including departed ones until they are retired.
+          description: The members, including departed ones until they are retired.
           content:
             application/json:
               schema:
@@ -195,6 +200,7 @@ paths:
                 required: [members]
                 properties:
                   members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+                  next: {type: string, description: "The `start` of the following page, if `limit` has left members out."}
   /v1/local/keys:
     get:
       operationId: listLocalKeys
