@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/archive"
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 )
 
 func init() {
@@ -30,6 +31,10 @@ func addUploadFlags(command *cobra.Command, options *archive.UploadOptions) {
 	command.Flags().BoolVar(&options.Force, "force", false, "upload every record, without checking whether it is already saved")
 }
 
+func addAllowSecretFlag(command *cobra.Command, guard *secrets.Guard) {
+	command.Flags().StringArrayVar(&guard.AllowedPaths, "allow-secret", nil, "publish the private keys and tokens in the file or directory at `PATH` for good, instead of failing (repeatable)")
+}
+
 func addCIDFlag(command *cobra.Command, source *string) {
 	command.Flags().StringVar(source, "cid", "", "the `CID[/PATH]` under which \"fenwick import\" stored the manifest's files")
 }
@@ -48,6 +53,7 @@ Exit status: 0 if every file is saved, 1 otherwise.`,
 	}
 	var options archive.PutOptions
 	addUploadFlags(command, &options.UploadOptions)
+	addAllowSecretFlag(command, &options.Secrets)
 	command.Flags().BoolVarP(&options.FollowLinks, "follow-links", "L", false, "store what the symbolic links inside a directory lead to")
 	command.Flags().BoolVar(&options.SkipSpecial, "skip-special", false, "leave out symbolic links, devices, sockets and pipes, instead of failing")
 	return bindDepositCommand(command, func(gateway *client.Client, console archive.Console, paths []string) error {
@@ -109,6 +115,7 @@ With --car, PATH is a CAR file, whose blocks are verified and stored as they are
 	addUploadFlags(command, &options.UploadOptions)
 	command.Flags().BoolVar(&options.SkipSpecial, "skip-special", false, "leave out devices, sockets and pipes, instead of failing")
 	command.Flags().StringVar(&options.Parent, "parent", "", "send only what differs from the earlier import with this `CID[/PATH]`")
+	addAllowSecretFlag(command, &options.Secrets)
 	command.Flags().BoolVar(&options.IsCAR, "car", false, "PATH is a CAR file")
 	command.MarkFlagsMutuallyExclusive("parent", "force")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, `include entries whose name starts with "."; --hidden=false leaves them out`)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/storage/store"
@@ -49,7 +50,7 @@ func addInitFlags(command *cobra.Command) *initFlags {
 // createDirectory returns the new node's public key.
 func (f *initFlags) createDirectory() (identity.PublicKey, error) {
 	if !datadir.IsLoopback(f.config.Gateway.Listen) {
-		f.config.Gateway.Token = rand.Text()
+		f.config.Gateway.Token = secrets.TokenPrefix + rand.Text()
 	}
 	if err := datadir.CheckFilesystem(*f.path); err != nil {
 		return identity.PublicKey{}, err

@@ -268,7 +268,7 @@ func TestPutLeavesOutLinksAndSpecialFilesOnlyOnRequest(t *testing.T) {
 		{"input", true, true, 2, "<nil>"},
 		{"cycle", true, true, 1, "2 of the files could not be saved"},
 	} {
-		err := Put(t.Context(), f.gateway, f.resetConsole(), []string{testCase.path}, PutOptions{uploadOptions, testCase.followLinks, testCase.skipSpecial})
+		err := Put(t.Context(), f.gateway, f.resetConsole(), []string{testCase.path}, PutOptions{UploadOptions: uploadOptions, FollowLinks: testCase.followLinks, SkipSpecial: testCase.skipSpecial})
 		if strings.Count(f.stdout.String(), "\n") != testCase.expectedLineCount || !strings.HasPrefix(fmt.Sprint(err), testCase.expectedError) {
 			t.Errorf("Put printed %q and returned %v, expected %+v", &f.stdout, err, testCase)
 		}

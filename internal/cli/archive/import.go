@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
@@ -30,6 +31,8 @@ type ImportOptions struct {
 	Parent string
 	// IsCAR makes the input a CAR file, whose blocks are stored as they are.
 	IsCAR bool
+	// Secrets refuses private keys and tokens.
+	Secrets secrets.Guard
 }
 
 // Import saves the file or directory at path as UnixFS, or the blocks of a CAR file. It prints the CID only once every block is saved.
@@ -53,6 +56,7 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	roots, err := importInput(ctx, path, options.IsCAR, tree.Importer{
 		Store:      func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
 		BeforeRoot: uploader.flush,
+		Secrets:    &options.Secrets,
 		SkipName: func(path, name string) bool {
 			isHidden := options.SkipHidden && strings.HasPrefix(name, ".")
 			if isHidden {
@@ -69,7 +73,7 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 		},
 	})
 	if err := uploader.finish(err); err != nil {
-		return err
+		return explainImportError(ctx, err, path, options, progress)
 	}
 	if err := blocks.commit(); err != nil {
 		return fmt.Errorf("every block is saved, but --manifest has failed: %w", err)
@@ -86,16 +90,16 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 func importInput(ctx context.Context, path string, isCAR bool, importer tree.Importer) ([]cid.Cid, error) {
 	switch {
 	case isCAR && path == stdinPath:
-		return importer.ImportCAR(ctx, os.Stdin)
+		return filterCARBlocks(importer, path).ImportCAR(ctx, os.Stdin)
 	case isCAR:
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, err
 		}
 		defer file.Close()
-		return importer.ImportCAR(ctx, file)
+		return filterCARBlocks(importer, path).ImportCAR(ctx, file)
 	case path == stdinPath:
-		root, err := importer.ImportStream(inputfile.NewReader(os.Stdin))
+		root, err := importer.ImportStream(importer.Secrets.NewReader(path, inputfile.NewReader(os.Stdin)))
 		return []cid.Cid{root}, err
 	}
 	root, err := importer.Import(ctx, path)

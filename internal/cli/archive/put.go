@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/cli/manifest"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 )
 
 // stdinPath is the path argument that selects standard input.
@@ -29,6 +30,8 @@ type PutOptions struct {
 	FollowLinks bool
 	// SkipSpecial leaves out devices, sockets, pipes and unfollowed symbolic links, which otherwise fail.
 	SkipSpecial bool
+	// Secrets refuses private keys and tokens.
+	Secrets secrets.Guard
 }
 
 // Put saves each regular file at or under paths as one record, and prints a sha256sum line for each saved file.
@@ -47,7 +50,9 @@ func Put(ctx context.Context, gateway *client.Client, console Console, paths []s
 		switch {
 		case err != nil:
 		case fileType.IsRegular():
-			data, err = readRecordFile(path, outputs)
+			if data, err = readRecordFile(path, outputs); err == nil {
+				err = addSecretAdvice(options.Secrets.CheckFile(path, data))
+			}
 		case options.SkipSpecial:
 		case fileType == fs.ModeSymlink:
 			err = fmt.Errorf("%q is a symbolic link: pass --follow-links or --skip-special, or use \"fenwick import\" to store the link", path)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 )
 
@@ -35,7 +36,7 @@ func (d *Directory) LoadAdminToken() (string, error) {
 	if token != "" || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return token, err
 	}
-	token = rand.Text()
+	token = secrets.TokenPrefix + rand.Text()
 	if err := textfile.Write(d.GetPath(AdminTokenFile), []byte(token+"\n"), 0o600); err != nil {
 		return "", err
 	}

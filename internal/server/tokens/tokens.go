@@ -20,6 +20,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 )
 
@@ -28,7 +29,6 @@ const (
 	listFileName  = "tokens.json"
 	lockFileName  = "lock"
 	formatVersion = 1
-	secretPrefix  = "fenwick_"
 )
 
 const maxNameLength = 64
@@ -112,7 +112,7 @@ func (d Directory) CreateToken(name string, quotaBytes int64, period time.Durati
 	case period != 0 && (period < time.Second || quotaBytes == 0):
 		return "", fmt.Errorf("period is %v and the quota %d bytes, expected at least 1s and a positive quota", period, quotaBytes)
 	}
-	secret = secretPrefix + rand.Text()
+	secret = secrets.TokenPrefix + rand.Text()
 	token := Token{
 		Name: name, SecretHash: record.ComputeKey([]byte(secret)), QuotaBytes: quotaBytes,
 		Period: identity.Duration(period), CreatedAt: now.UTC().Truncate(time.Second),

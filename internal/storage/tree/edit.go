@@ -45,7 +45,7 @@ func (i Importer) ImportInto(ctx context.Context, target Target, localPath strin
 		return cid.Undef, err
 	}
 	if !info.IsDir() {
-		return i.insertFile(ctx, target, filepath.Base(localPath), func(service *blockService) (ipld.Node, error) { return importFile(service, localPath) })
+		return i.insertFile(ctx, target, filepath.Base(localPath), func(service *blockService) (ipld.Node, error) { return i.importFile(service, localPath) })
 	}
 	target.Source = target.Source.cachePathBlocks(ctx)
 	existing, err := target.findEntry(ctx)
@@ -60,7 +60,7 @@ func (i Importer) ImportInto(ctx context.Context, target Target, localPath strin
 		service := &blockService{store: delayed.Store}
 		scanContext, stopScanner := context.WithCancel(ctx)
 		defer stopScanner()
-		entries := startScanner(scanContext, localPath, len(target.Names), i.SkipName)
+		entries := startScanner(scanContext, localPath, len(target.Names), i.SkipName, i.Secrets)
 		if isMerged {
 			change, err := i.collectEdits(ctx, service, entries)
 			if err != nil {

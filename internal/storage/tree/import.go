@@ -16,6 +16,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 )
 
 // The parameters of "ipfs add --cid-version=1". Changing one changes CIDs, so boxo's defaults are not relied on.
@@ -39,6 +40,8 @@ type Importer struct {
 	SkipName func(path, name string) bool
 	// SkipFile, unless nil, reports whether to leave out the entry at path, which is no directory.
 	SkipFile func(path string, entry fs.DirEntry) bool
+	// Secrets checks each file that is read from a path, before Store receives it. It must not be nil if Store sends the blocks.
+	Secrets *secrets.Guard
 }
 
 // Import stores the file or directory at path and returns its CID. It follows a symbolic link only at path itself,
@@ -52,11 +55,11 @@ func (i Importer) Import(ctx context.Context, path string) (cid.Cid, error) {
 	return i.importRootLast(func(delayed Importer) (ipld.Node, error) {
 		service := &blockService{store: delayed.Store}
 		if !info.IsDir() { // A pipe that the caller names is read like a regular file.
-			return importFile(service, path)
+			return i.importFile(service, path)
 		}
 		ctx, stopScanner := context.WithCancel(ctx)
 		defer stopScanner()
-		return i.importDirectory(ctx, service, startScanner(ctx, path, 0, i.SkipName))
+		return i.importDirectory(ctx, service, startScanner(ctx, path, 0, i.SkipName, i.Secrets))
 	})
 }
 
@@ -113,7 +116,7 @@ func (i Importer) importNode(ctx context.Context, service *blockService, entries
 	}
 	switch entry.Type() {
 	case 0:
-		return importFile(service, entry.path)
+		return i.importFile(service, entry.path)
 	case fs.ModeDir:
 		return i.importDirectory(ctx, service, entries)
 	case fs.ModeSymlink:
@@ -122,13 +125,13 @@ func (i Importer) importNode(ctx context.Context, service *blockService, entries
 	return nil, fmt.Errorf("%q has mode %v, expected a regular file, a directory or a symbolic link", entry.path, entry.Type())
 }
 
-func importFile(service *blockService, path string) (ipld.Node, error) {
+func (i Importer) importFile(service *blockService, path string) (ipld.Node, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return importContent(service, inputfile.NewReader(file))
+	return importContent(service, i.Secrets.NewReader(path, inputfile.NewReader(file)))
 }
 
 func importContent(service *blockService, content io.Reader) (ipld.Node, error) {

@@ -13,6 +13,7 @@ import (
 	ipld "github.com/ipfs/go-ipld-format"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
+	"github.com/fenwick-commons/fenwick/internal/platform/secrets"
 )
 
 // A scanner is up to scanAheadCount groups of scanGroupCount entries ahead of its caller, and reads them with scanWorkerCount goroutines.
@@ -44,8 +45,8 @@ type scanner struct {
 	pending, received []scannedEntry
 }
 
-// startScanner starts goroutines that end with ctx. The directory at path has depth in its tree, and skipName is Importer.SkipName.
-func startScanner(ctx context.Context, path string, depth int, skipName func(path, name string) bool) *scanner {
+// startScanner starts goroutines that end with ctx. The directory at path has depth in its tree. skipName and guard are those of Importer.
+func startScanner(ctx context.Context, path string, depth int, skipName func(path, name string) bool, guard *secrets.Guard) *scanner {
 	s := &scanner{ctx: ctx, skipName: skipName, ordered: make(chan scannedGroup, scanAheadCount), unread: make(chan scannedGroup, scanAheadCount)}
 	go func() {
 		defer close(s.unread)
@@ -56,7 +57,7 @@ func startScanner(ctx context.Context, path string, depth int, skipName func(pat
 		go func() {
 			for group := range s.unread {
 				for index := range group.entries {
-					group.entries[index].readSmallFile()
+					group.entries[index].readSmallFile(guard)
 				}
 				close(group.isRead)
 			}
@@ -119,8 +120,8 @@ func (s *scanner) submitPending() {
 	}
 }
 
-// readSmallFile sets node if the entry is a regular file of at most SmallBlockBytes. The importer reads any other, and reports any error.
-func (e *scannedEntry) readSmallFile() {
+// readSmallFile sets node if the entry is a regular file of at most SmallBlockBytes that guard accepts. The importer reads any other, and reports any error.
+func (e *scannedEntry) readSmallFile(guard *secrets.Guard) {
 	if e.DirEntry == nil || !e.Type().IsRegular() {
 		return
 	}
@@ -137,6 +138,8 @@ func (e *scannedEntry) readSmallFile() {
 	// The extra byte makes the read reach the end, where a change is detected.
 	data := make([]byte, info.Size()+1)
 	if count, err := io.ReadFull(inputfile.NewReader(file), data); err == io.EOF || err == io.ErrUnexpectedEOF { //nolint:errorlint // ReadFull returns them unwrapped.
-		e.DirEntry, e.node = fs.FileInfoToDirEntry(info), merkledag.NewRawNode(data[:count])
+		if guard.CheckFile(e.path, data[:count]) == nil {
+			e.DirEntry, e.node = fs.FileInfoToDirEntry(info), merkledag.NewRawNode(data[:count])
+		}
 	}
 }

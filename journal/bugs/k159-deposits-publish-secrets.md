@@ -1,0 +1,8 @@
+# K159: a deposit published private keys and tokens
+
+- **Found by** `deposit_publishes_private_keys.py`, at 216cdb68. The guides create `authority.key`, `node.key` and `admin.token` below the home directory.
+- **Fix.** `platform/secrets` checks every file of `put` and `import`, standard input, and each block of a CAR file together with the end of the previous one. A stream is released 8 KiB behind what has been searched. New administration tokens and generated `gateway.token` values start with `fenwick_`, so that they are recognized in any file.
+- **Options.** Names alone miss a renamed copy and a tar stream. A search for the PEM header refuses documentation, so the body must decode to the start of a key, and be about as long as that declares. A search before the first upload would read every input twice: `import` instead stops sending at the first secret, and then lists the rest. Leaving secrets out silently would give a CID that `receipt verify --file` contradicts.
+- **Measured.** Of 66,000 files of `/usr/share`, Python, Go and this repository, it refused 4: three PEM key files, and Go's `crypto/tls/example_test.go`. It refused all 7 key files from `ssh-keygen` and `openssl`, and none of their 6 public files. One core searches 2.7 GB/s of random bytes, and 1.2 GB/s of the detector's own source (`BenchmarkReader`).
+- **Limits.** Compressed content; an administration token of 216cdb68 inside another file; a key that spans blocks which are not consecutive in a CAR file.
+- **Tests.** `TestDepositsRefuseSecrets`, `TestCARImportRefusesSecrets`, `TestReaderReturnsNoByteOfASecret`, `TestOrdinaryFilesAreAccepted`.
