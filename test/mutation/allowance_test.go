@@ -16,13 +16,13 @@ func init() {
 			{"protocol/metering/windowfile.go", "if err == nil {\n\t\t\tf.savedBytes", "if true {\n\t\t\tf.savedBytes"},
 		}},
 		{"a list is not sampled", detectByTest("testing/sim", "TestRepairDoesNotSpreadAModifiedNodesRecords/at once"), []edit{
-			{"protocol/replication/reconcile.go", "addSource = c.addSampledSource", ""},
+			{"protocol/replication/comparison/reconcile.go", "addSource = c.addSampledSource", ""},
 		}},
 		{"a list understates sizes", detectByTest("testing/sim", "TestRepairDoesNotSpreadAModifiedNodesRecords/understated sizes"), []edit{
-			{"protocol/replication/intake.go", "len(item.Data) > int(entries[index].Size)", "index < 0"},
+			{"protocol/replication/intake/intake.go", "len(item.Data) > int(entries[index].Size)", "index < 0"},
 		}},
 		{"a sole source is never compared", detectByTest("testing/sim", "TestLastCopyOnASoleSourceIsRepaired"), []edit{
-			{"protocol/replication/fetch.go", "isSampling := f.isSampling", "isSampling := true"},
+			{"protocol/replication/comparison/fetch.go", "isSampling := f.isSampling", "isSampling := true"},
 		}},
 		{"count is not saved", restarts, []edit{{entry, "if changedBytes == 0 {", "if true {"}}},
 		{"stored record is charged", restarts, []edit{{entry, "isSeen[key] || reports[key].isStored", "isSeen[key]"}, {entry, "if !reports[key].isStored {\n\t\t\tcharges", "if true {\n\t\t\tcharges"}}},

@@ -1,10 +1,10 @@
 package mutation
 
 func init() {
-	const file = "protocol/replication/attempts.go"
+	const file = "protocol/replication/comparison/attempts.go"
 	registerMutations("blockedcells", []mutation{
 		{"cell with responsive sources counts as blocked", detectByTest("testing/sim", "TestCellWithResponsiveSourcesKeepsANodeUnready"), []edit{
-			{file, "-s.config.Client.CountResponsive(last.silent)", ""},
+			{file, "-s.Client.CountResponsive(last.silent)", ""},
 		}},
 	})
 }

@@ -9,16 +9,16 @@ func init() {
 			{"peer/bulk/share.go", "s.job.result.IsFailed = true", ""},
 		}},
 		{"denied keys are forgotten", detectByTest("testing/sim", "TestMissedRecordIsNotVotedAbsent/fetch returns nothing"), []edit{
-			{"protocol/replication/fetch.go", "f.unfetched = append(f.unfetched, result.Denied...)", ""},
+			{"protocol/replication/comparison/fetch.go", "f.unfetched = append(f.unfetched, result.Denied...)", ""},
 		}},
 		{"wrong bytes count as fetched", detectByTest("peer/bulk", "TestOneFaultySourceDelaysAJobLittle/wrong bytes"), []edit{
 			{"peer/bulk/batch.go", "complete.share.selectNeeded()", "complete.share.derive(nil)"},
 		}},
 		{"records without space count as fetched", detectByTest("testing/sim", "TestFullMemberWithMoreRecordsIsNoLiveCopy"), []edit{
-			{"protocol/replication/intake.go", "len(fitting) < len(job.Entries)", "false"},
+			{"protocol/replication/intake/intake.go", "len(fitting) < len(job.Entries)", "false"},
 		}},
 		{"full filesystem is not remembered", detectByTest("testing/sim", "TestFullMemberIsSentNoRecords/filesystem"), []edit{
-			{"protocol/replication/intake.go", "i.service.keepRefusedRecords(records)", ""},
+			{"protocol/replication/intake/intake.go", "i.service.keepRefusedRecords(records)", ""},
 		}},
 	})
 }

@@ -29,30 +29,30 @@ func init() {
 			{"protocol/membership/ledger.go", "u.addFormerHolder(ledger, exit.Tenure, exit.Keys)", "_ = exit"},
 		}},
 		{"source with an unknown unfetchable key counts", detectByTest("testing/sim", "TestSourcesWithAnUnfetchableKeyDoNotCompleteACell"), []edit{
-			{"protocol/replication/reconcile.go", "source.Report.MarkLostRecord()", ""},
+			{"protocol/replication/comparison/reconcile.go", "source.Report.MarkLostRecord()", ""},
 		}},
 		{"source in another view counts", detectByTest("testing/sim", "TestSourcesCountOnlyInTheSameView"), []edit{
-			{"protocol/replication/reconcile.go", " && answer.Agrees\n}", "\n}"},
+			{"protocol/replication/comparison/reconcile.go", " && answer.Agrees\n}", "\n}"},
 		}},
 		{"source that lists less than its summary counts", detectByTest("testing/sim", "TestMissedRecordIsNotVotedAbsent/list is shorter than the summary"), []edit{
-			{"protocol/replication/difference.go", "search.comparedCount < remote.Count", "false"},
+			{"protocol/replication/comparison/difference.go", "search.comparedCount < remote.Count", "false"},
 		}},
 		{"source counts after a failed fetch", detectByTest("testing/sim", "TestMissedRecordIsNotVotedAbsent/fetch fails"), []edit{
-			{"protocol/replication/difference.go", "isListed && isFetched &&", "isListed && (isFetched || true) &&"},
+			{"protocol/replication/comparison/difference.go", "isListed && isFetched &&", "isListed && (isFetched || true) &&"},
 		}},
 		{"full disk completes a cell", detectByTest("testing/sim", "TestMissedRecordIsNotVotedAbsent/disk is full"), []edit{
-			{"protocol/replication/reconcile.go", "finished.Outcome = voting.OutcomeIncomplete", ""},
+			{"protocol/replication/comparison/reconcile.go", "finished.Outcome = voting.OutcomeIncomplete", ""},
 		}},
 		{"summary agrees with any view", detectByTest("testing/sim", "TestSourcesCountOnlyInTheSameView"), []edit{
-			{"protocol/replication/summary.go", "answer.Agrees = isSameGroup", "answer.Agrees = (isSameGroup || true)"},
+			{"protocol/replication/comparison/summary.go", "answer.Agrees = isSameGroup", "answer.Agrees = (isSameGroup || true)"},
 		}},
 		{"summary agrees before the first lease", detectByTest("testing/sim", "TestSummaryReportsSourceState/no first lease"), []edit{
-			{"protocol/replication/summary.go", "localState.LeasedAt != 0", "true"},
+			{"protocol/replication/comparison/summary.go", "localState.LeasedAt != 0", "true"},
 		}},
 		// The simulator switches tasks only at blocking calls, so the wait stands for a preemption between the two reads.
 		{"summary reads the index before the view", detectByTest("testing/sim", "TestSummaryInNewViewIncludesOldReceipts"), []edit{
-			{"protocol/replication/summary.go", "answer.Parts = s.summarizer.summarizeParts(query)", "answer.Parts = parts"},
-			{"protocol/replication/summary.go", "localState, report := s.buildReport", "parts := s.summarizer.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nlocalState, report := s.buildReport"},
+			{"protocol/replication/comparison/summary.go", "answer.Parts = s.summarizer.summarizeParts(query)", "answer.Parts = parts"},
+			{"protocol/replication/comparison/summary.go", "localState, report := s.buildReport", "parts := s.summarizer.summarizeParts(query)\ns.Runtime.NewSignal().Wait(1e9)\nlocalState, report := s.buildReport"},
 		}},
 		{"regained range stays complete", detectByTest("testing/sim", "TestRegainedRangeIsReconciledAgain"), []edit{
 			{"rules/voting/ledger.go", "l.applyEvent(&l.spans, previous.Subtract(responsibility), EventExit)", ""},

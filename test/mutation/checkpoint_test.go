@@ -29,21 +29,21 @@ func init() {
 			{"storage/checkpointlog/log.go", " && (next.hasList() || !entries[index].hasList())", ""},
 		}},
 		{"a take-over precedes it", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/take-overs"), []edit{
-			{"protocol/replication/join.go", "j.service.Checkpoints.SaveCheckpoints(j.copied.Subtract(self.Reach))", ""},
+			{"protocol/replication/join/join.go", "j.service.SaveCheckpoints(j.copied.Subtract(self.Reach))", ""},
 		}},
 		{"a copy precedes the tombstones", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/take-overs"), []edit{
-			{"protocol/replication/join.go", " && !localState.IsAwaitingTombstones", ""},
+			{"protocol/replication/join/join.go", " && !localState.IsAwaitingTombstones", ""},
 		}},
 		{"an emptied node is synchronized without one", bySim("TestNewGroupSurvivesAnImmediatePowerLoss/disks replaced in turn"), []edit{
 			{"protocol/checkpoint/service.go", "s.isRestoring.Store(true)", ""},
 		}},
 		{"an incomplete member inherits none", bySim("TestStalledCellKeepsItsCheckpointsThroughJoins"), []edit{
-			{"protocol/replication/coverage.go", "len(c.claims) > 0 && c.fetcher", "len(c.claims) < 0 && c.fetcher"},
+			{"protocol/replication/comparison/coverage.go", "len(c.claims) > 0 && c.fetcher", "len(c.claims) < 0 && c.fetcher"},
 		}},
 		{"a newcomer without support displaces a checkpoint", bySim("TestStalledCellKeepsItsCheckpointsThroughJoins/newcomers without support"), []edit{
-			{"protocol/replication/coverage.go", "if c.isCopy && !c.service", "if false && !c.service"},
+			{"protocol/replication/comparison/coverage.go", "if c.isCopy && !c.service", "if false && !c.service"},
 		}},
-		{"a full member inherits one", bySim("TestFullMemberInheritsNoCheckpoint"), []edit{{"protocol/replication/coverage.go", " && c.fetcher.hasEveryRecord()", ""}}},
+		{"a full member inherits one", bySim("TestFullMemberInheritsNoCheckpoint"), []edit{{"protocol/replication/comparison/coverage.go", " && c.fetcher.hasEveryRecord()", ""}}},
 		{"inheritance outlasts a loss", detectByTest("rules/voting", "TestInheritanceNeedsEveryFetchedRecord"), []edit{{rules, " && status.since <= epoch", ""}}},
 		{"a clean stop saves none", bySim("TestCleanStopSavesTheDueCheckpoints"), []edit{
 			{"server/node/stop.go", "n.checkpoints.SaveCheckpoints(n.membership.GetLocalState().Retained)", ""},
@@ -59,23 +59,23 @@ func init() {
 		}},
 		{"it outlasts a lost table", bySim("TestLostTableDiscardsCheckpoints"), []edit{{"protocol/checkpoint/service.go", "config.Log.Discard()", "nil"}}},
 		{"no comparison uses one", bySim("TestOutageAfterAnOldDepartureRaisesNoAlarm"), []edit{
-			{"protocol/replication/reconcile.go", "verdict = c.consultCheckpoints()", ""},
+			{"protocol/replication/comparison/reconcile.go", "verdict = c.consultCheckpoints()", ""},
 		}},
 		{"a loss during the scan is ignored", byCreator, []edit{{creator, "isUnchanged && !hasDamaged", "(isUnchanged || true) && !hasDamaged"}}},
 		{"a damaged record is left out", byCreator, []edit{{creator, "isUnchanged && !hasDamaged", "isUnchanged && (!hasDamaged || true)"}}},
 		{"an unfetchable key is left out", byCreator, []edit{{creator, " || c.replicator.HasUnfetchableKey(cell)", ""}}},
 		{"a node without a lease creates one", byCreator, []edit{{creator, "!c.mayCreate(before) || ", ""}}},
 		{"a claim outlasts a change of the group", bySim("TestCheckpointIsNotReportedAcrossAChangeOfTheGroup"), []edit{
-			{"protocol/replication/coverage.go", "s.Membership.GetLocalState().Ledger.GetEpoch() != before.Ledger.GetEpoch()", "false"},
+			{"protocol/replication/comparison/coverage.go", "s.Membership.GetLocalState().Ledger.GetEpoch() != before.Ledger.GetEpoch()", "false"},
 		}},
 		{"a claim counts without its records", bySim("TestCheckpointCountsOnlyWithTheRecordsOfItsMember"), []edit{
-			{"protocol/replication/coverage.go", "c.coverMember(reply.Peer, verified.Summary, verified.DiskEpoch)", "true"},
+			{"protocol/replication/comparison/coverage.go", "c.coverMember(reply.Peer, verified.Summary, verified.DiskEpoch)", "true"},
 		}},
-		{"a claim outlasts a denied record", detectByTest("protocol/replication", "TestCheckpointOfAMemberThatDeniedARecordDoesNotCount"), []edit{
-			{"protocol/replication/coverage.go", "result.member.Position(); !c.hasLostRecord(result.member) {", "result.member.Position(); true {"},
+		{"a claim outlasts a denied record", detectByTest("protocol/replication/comparison", "TestCheckpointOfAMemberThatDeniedARecordDoesNotCount"), []edit{
+			{"protocol/replication/comparison/coverage.go", "result.member.Position(); !c.hasLostRecord(result.member) {", "result.member.Position(); true {"},
 		}},
 		{"the group is not asked", bySim("TestEmptyDiskReliesOnTheCheckpointsOfItsGroup"), []edit{
-			{"protocol/replication/coverage.go", "\tc.askForCheckpoints(slices.Concat(verdict.Evicted, verdict.Gone))\n", ""},
+			{"protocol/replication/comparison/coverage.go", "\tc.askForCheckpoints(slices.Concat(verdict.Evicted, verdict.Gone))\n", ""},
 		}},
 	})
 }

@@ -10,7 +10,7 @@ func init() {
 			{"protocol/prune/scheduler.go", "keys, _ := record.TakeBatch(entries,", "entries = limitDamaged(entries)\nkeys, _ := record.TakeBatch(entries,"},
 		}},
 		{"a corrupt copy blocks a leave", detectByTest("testing/sim", "TestCorruptLastCopyDoesNotBlockALeave"), []edit{
-			{"protocol/replication/replacement.go", "state.corruptSince = now", ""},
+			{"protocol/replication/scrub/replacement.go", "state.corruptSince = now", ""},
 		}},
 		{"a leave waits for the file of a corrupt copy", detectByTest("testing/sim", "TestFileOfACorruptCopyDoesNotBlockALeave"), []edit{
 			{"server/node/leave.go", "keptCount > 0 ||", ""},
@@ -19,7 +19,7 @@ func init() {
 			{"storage/store/corruption.go", "errors.Is(err, errChecksum)", "errors.Is(err, ErrDamaged)"},
 		}},
 		{"a replacement is downloaded without space", detectByTest("testing/sim", "TestNodeDownloadsNoReplacementThatItCannotStore"), []edit{
-			{"protocol/replication/replacement.go", "s.intake.hasSpaceFor(entry.Size)", "entry.Size > 0"},
+			{"protocol/replication/scrub/replacement.go", "s.Intake.HasSpaceFor(entry.Size)", "entry.Size > 0"},
 		}},
 	})
 }

@@ -1,7 +1,7 @@
 package mutation
 
 func init() {
-	const set, comparison = "protocol/replica/unfetchable.go", "protocol/replication/reconcile.go"
+	const set, comparison = "protocol/replica/unfetchable.go", "protocol/replication/comparison/reconcile.go"
 	byAlarm := detectByTest("testing/sim", "TestDamagedFailedUploadRaisesNoAlarm")
 	registerMutations("damagedupload", []mutation{
 		{"an incomplete comparison resolves its keys", detectByTest("testing/sim", "TestUnfetchableSavedRecordKeepsItsCellSuspect"), []edit{
@@ -10,7 +10,7 @@ func init() {
 		{"no key is resolved", byAlarm, []edit{{set, "s.keys[key] = true", "s.keys[key] = false"}}},
 		{"resolved keys fill a summary", byAlarm, []edit{{set, "MaxReportedUnfetchableCount-1-len(unresolved)", "MaxReportedUnfetchableCount-len(unresolved)"}}},
 		{"the periodic check ignores unfetchable keys", detectByTest("testing/sim", "TestUnfetchableKeyIsForgottenWithItsLastCopy"), []edit{
-			{"protocol/replication/periodic.go", "len(s.unfetchable.List(cell.Range)) > 0", "false"},
+			{"protocol/replication/comparison/agreement.go", "len(s.Unfetchable.List(cell.Range)) > 0", "false"},
 		}},
 	})
 }

@@ -9,7 +9,7 @@ func init() {
 			{"protocol/membership/statestore.go", "s.saveState(false, unpublished)", "s.saveState(false)"},
 		}},
 		{"source agrees before it has saved an eviction", detectByTest("testing/sim", "TestForgottenEvictionsGiveNoAbsentVote"), []edit{
-			{"protocol/replication/summary.go", "s.Membership.SaveRemovals() != nil", "false"},
+			{"protocol/replication/comparison/summary.go", "s.Membership.SaveRemovals() != nil", "false"},
 		}},
 		{"step back is no exit", detectByTest("protocol/membership", "TestExitIsDurableWhenPublished"), []edit{
 			{"rules/lifecycle/lifecycle.go", " || e == EventStepBack", ""},

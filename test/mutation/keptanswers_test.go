@@ -9,7 +9,7 @@ func init() {
 			{"rules/voting/keptanswer.go", "s.FindPresence(tenure) == PresenceGone", "false"},
 		}},
 		{"no answer is kept", detectByTest("testing/sim", "TestAnswersOfNearbyMembersAddUp"), []edit{
-			{"protocol/replication/attempts.go", ", kept: c.listAnswersToKeep(verdict)", ""},
+			{"protocol/replication/comparison/attempts.go", ", kept: c.listAnswersToKeep(verdict)", ""},
 		}},
 	})
 }

@@ -54,7 +54,7 @@ func init() {
 			{"protocol/membership/publish.go", "localState.Ledger.InterruptKeys(stale)", ""},
 		}},
 		{"stale cell is taken over beside a silent member", detectByTest("testing/sim", "TestSlowReturnTakesStaleCellsOver/silent member"), []edit{
-			{"protocol/replication/deferral.go", "other == nil || !other.IsWholeCopy", "other != nil && !other.IsWholeCopy"},
+			{"protocol/replication/repair/deferral.go", "other == nil || !other.IsWholeCopy", "other != nil && !other.IsWholeCopy"},
 		}},
 		{"any signature covers the founders", detectByTest("core/identity", "TestParseNetworkRejectsEditedRecords"), []edit{
 			{"core/identity/network.go", " && n.Authority.Verify(n.buildFoundersMessage(), *n.FoundersSignature)", ""},

@@ -6,10 +6,10 @@ func init() {
 			{"server/node/leave.go", "!n.membership.SyncWithPanel()", "false"},
 		}},
 		{"a revoked node keeps its loss alarm", detectByTest("testing/sim", "TestRevocationClearsTheOwnLossAlarm"), []edit{
-			{"protocol/replication/handover.go", "{alarmPossibleLoss, ", "{"},
+			{"protocol/replication/handover/handover.go", "{alarm.KindPossibleLoss, ", "{"},
 		}},
 		{"the hand-over alarm follows the revoked state", detectByTest("testing/sim", "TestFirstRevokedStatusHasTheHandOverAlarm"), []edit{
-			{"protocol/replication/alarms.go", "texts = append(texts, handOverText)", ""},
+			{"protocol/replication/alarm/alarm.go", "texts = append(texts, HandOverText)", ""},
 		}},
 	})
 }

@@ -37,7 +37,7 @@ func init() {
 			{"protocol/membership/directory.go", " && !known.Member.IsPendingRevocation()", ""},
 		}},
 		{"stolen key has an allowance", detectByTest("testing/sim", "TestStolenKeyStoresNoRecord"), []edit{
-			{"protocol/replication/handover.go", "s.Membership.IsKeyStolen(senderKey)", "false"},
+			{"protocol/replication/handover/receive.go", "s.Membership.IsKeyStolen(senderKey)", "false"},
 		}},
 		{"stolen key signs its hand-over", detectByTest("core/identity", "TestInvalidAcknowledgementsAreRejected"), []edit{
 			{"core/identity/revocation.go", " || kind != RevocationPlain", ""},

@@ -70,7 +70,7 @@ func init() {
 			{"protocol/membership/generation.go", "record.RangeSet{record.FullRange}", "record.RangeSet{}"},
 		}},
 		{"incomplete cells delay the catch-up of other rings", detectByTest("testing/sim", "TestRecoveredMembersVoteOnAllRingsBesideSilentOnes"), []edit{
-			{"protocol/replication/repair.go", "waiting.Subtract(slow)", "waiting"},
+			{"protocol/replication/repair/scheduler.go", "waiting.Subtract(slow)", "waiting"},
 		}},
 		{"the backoff of heartbeats outlasts its generation", detectByTest("testing/sim", "TestRecoveredMembersVoteOnAllRingsBesideSilentOnes"), []edit{
 			{"protocol/membership/heartbeat.go", "current != generation {", "current < generation {"},

@@ -1,7 +1,7 @@
 package mutation
 
 func init() {
-	const silence, deferral, spares = "rules/repairpolicy/silence.go", "protocol/replication/deferral.go", "protocol/prune/spares.go"
+	const silence, deferral, spares = "rules/repairpolicy/silence.go", "protocol/replication/repair/deferral.go", "protocol/prune/spares.go"
 	registerMutations("repairpolicy", []mutation{
 		{"deferral with 5 holders", detectByTest("testing/sim", "TestSilentHolderIsReplaced/at its eviction"), []edit{
 			{silence, "case group.HolderCount >= quorum.Proof:", "case group.HolderCount >= quorum.Write:"},

@@ -4,10 +4,10 @@ func init() {
 	const handOverTest = "TestHandOverWaitsForLostAndRestoredFiles/"
 	registerMutations("exit", []mutation{
 		{"a hand-over ends beside a missing file", detectByTest("testing/sim", handOverTest+"missing"), []edit{
-			{"protocol/replication/handover.go", "len(missing) > 0 {", "len(missing) < 0 {"},
+			{"protocol/replication/handover/handover.go", "len(missing) > 0 {", "len(missing) < 0 {"},
 		}},
 		{"a hand-over ignores a restored file", detectByTest("testing/sim", handOverTest+"put back after the hand-over"), []edit{
-			{"protocol/replication/handover.go", "s.Store.CheckRestoredData()", "error(nil)"},
+			{"protocol/replication/handover/handover.go", "s.Store.CheckRestoredData()", "error(nil)"},
 		}},
 		{"a kept segment is not scanned", detectByTest("testing/sim", "TestLeaverWithAnIrreparableCopyWaitsForRestoredRecords"), []edit{
 			{"storage/store/salvage.go", "range readable {", "range readable[:0] {"},

@@ -54,10 +54,10 @@ func init() {
 			{"protocol/membership/revocation.go", "digest != l.digest || ", ""},
 		}},
 		{"revoked member keeps its records", detectByTest("testing/sim", "TestRevokedSideHandsItsRecordsOver"), []edit{
-			{"protocol/replication/service.go", "s.HandOver.runHandOver, ", ""},
+			{"protocol/replication/service.go", "s.HandOver.RunHandOver, ", ""},
 		}},
 		{"hand-over trusts the evictions of revoked members", detectByTest("testing/sim", "TestRevokedSideHandsItsRecordsOver/revoked majority that evicts"), []edit{
-			{"protocol/replication/handover.go", "s.Membership.BuildHandOverView(previous)", "s.Membership.GetLocalState().View"},
+			{"protocol/replication/handover/handover.go", "s.Membership.BuildHandOverView(previous)", "s.Membership.GetLocalState().View"},
 		}},
 		{"short group asks no nearby member", detectByTest("testing/sim", "TestFewSurvivorsRecoverAfterARevocation/2 survivors"), []edit{
 			{"rules/voting/verdict.go", " && len(v.Silent) > quorum.MaxMissing", ""},

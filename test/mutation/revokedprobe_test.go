@@ -9,7 +9,7 @@ func init() {
 			{"protocol/membership/revokedprobe.go", "p.fetchRevokedRecords()", ""},
 		}},
 		{"redundant records use the allowance up", detectByTest("testing/sim", "TestAllowanceGoesToLastCopiesFirst"), []edit{
-			{"protocol/replication/handover.go", "s.handOverLastCopies(view, progress) && ", ""},
+			{"protocol/replication/handover/handover.go", "s.handOverLastCopies(view, progress) && ", ""},
 		}},
 		{"tied dispute is never superseded", detectByTest("testing/sim", "TestTiedEvictionDisputeIsResolved"), []edit{
 			{"rules/lease/holder.go", " || !hasLease && h.isDisputeOverdue(round)", ""},

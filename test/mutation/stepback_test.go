@@ -37,10 +37,10 @@ func init() {
 			{"rules/voting/stepback.go", "underreplicatedCount == 0", "underreplicatedCount >= 0"},
 		}},
 		{"held keys wait for the copy of gained ones", detectByTest("testing/sim", "TestRestartedSuccessorsVoteInTheirEarlierKeys"), []edit{
-			{"protocol/replication/repair.go", "due.Intersect(ledger.ListInterruptedCompleteKeys().Add(incomplete...))", "due.Add(incomplete[:0]...)"},
+			{"protocol/replication/repair/scheduler.go", "due.Intersect(ledger.ListInterruptedCompleteKeys().Add(incomplete...))", "due.Add(incomplete[:0]...)"},
 		}},
-		{"incomplete keys are compared with gained ones", detectByTest("protocol/replication", "TestHeldKeysAreComparedApartFromGainedOnes"), []edit{
-			{"protocol/replication/repair.go", "ListInterruptedCompleteKeys().Add(incomplete...)", "ListInterruptedCompleteKeys().Add(incomplete[:0]...)"},
+		{"incomplete keys are compared with gained ones", detectByTest("protocol/replication/repair", "TestHeldKeysAreComparedApartFromGainedOnes"), []edit{
+			{"protocol/replication/repair/scheduler.go", "ListInterruptedCompleteKeys().Add(incomplete...)", "ListInterruptedCompleteKeys().Add(incomplete[:0]...)"},
 		}},
 	})
 }

@@ -19,7 +19,7 @@ func init() {
 			{"storage/store/verify.go", "small, checkDevice", "small, checkPath"},
 		}},
 		{"completion before the catalog entry", detectByTest("testing/sim", "TestCompletionWaitsForTheCatalog"), []edit{
-			{"protocol/replication/completion.go", "return s.Store.FlushCatalogFor(finished.Keys)", "return nil"},
+			{"protocol/replication/comparison/completion.go", "return s.Store.FlushCatalogFor(finished.Keys)", "return nil"},
 		}},
 		{"record after the cataloged end counts as cataloged", detectByTest("storage/store", "TestFlushCatalogForWritesOnlyForItsKeys"), []edit{
 			{"storage/store/catalog.go", " && entry.getExtent().end <= cataloged.dataEnd", ""},

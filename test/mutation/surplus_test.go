@@ -9,19 +9,19 @@ func init() {
 			{"protocol/prune/prover.go", "!state.IsDeferred() ||", "true ||"},
 		}},
 		{"a repair outlives its cell", detectByTest("testing/sim", "TestRepairEndsWithItsCell"), []edit{
-			{"protocol/replication/fetch.go", "f.isAbandoned.Store(true)", ""},
+			{"protocol/replication/comparison/fetch.go", "f.isAbandoned.Store(true)", ""},
 		}},
 		{"a batch of a lost cell is stored", detectByTest("testing/sim", "TestBatchOfALostCellIsNotStored"), []edit{
-			{"protocol/replication/intake.go", "!i.isRetained()", "false"},
+			{"protocol/replication/intake/intake.go", "!i.isRetained()", "false"},
 		}},
 		{"an abandoned repair completes its cell", detectByTest("testing/sim", "TestAbandonedRepairCompletesNoKey"), []edit{
-			{"protocol/replication/reconcile.go", " || c.fetcher.isAbandoned.Load()", ""},
+			{"protocol/replication/comparison/reconcile.go", " || c.fetcher.isAbandoned.Load()", ""},
 		}},
 		{"a full returner stays joining", detectByTest("testing/sim", "TestFullMemberReturnsFromAnEviction"), []edit{
-			{"protocol/replication/join.go", "!j.mayJoinFull()", "true"},
+			{"protocol/replication/join/join.go", "!j.mayJoinFull()", "true"},
 		}},
 		{"a newcomer without space displaces holders", detectByTest("testing/sim", "TestNewcomerWithoutSpaceDisplacesNoHolder"), []edit{
-			{"protocol/replication/join.go", "!j.mayJoinFull()", "false"},
+			{"protocol/replication/join/join.go", "!j.mayJoinFull()", "false"},
 		}},
 		{"a cell sleeps for the estimate of a long queue", detectByTest("protocol/prune", "TestSurveyIsRepeatedOnceLongQueuesHaveEmptied"), []edit{
 			{"protocol/prune/survey.go", "return latest.getDelay() <= maxDelay", "return false"},

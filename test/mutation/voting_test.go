@@ -26,7 +26,7 @@ func init() {
 			{"core/cellreport/report.go", "NearbyEvictions{IsOmitted: true}", "NearbyEvictions{}"},
 		}},
 		{"omitted evictions are not requested", detectByTest("testing/sim", "TestLongListOfEvictionsIsRequestedApart"), []edit{
-			{"protocol/replication/reconcile.go", "\t\tc.askForOmittedEvictions()\n", ""},
+			{"protocol/replication/comparison/reconcile.go", "\t\tc.askForOmittedEvictions()\n", ""},
 		}},
 		{"unknown returner is ignored", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
 		{"report omits nearby evictions", detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
@@ -39,13 +39,13 @@ func init() {
 		{"silent holder confirms a first tenure", detectByTest("rules/voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"rules/voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
 		{"absent vote outlasts its lease", detectByTest("testing/sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"protocol/replica/read.go", " || latest.LeasedAt != localState.LeasedAt", ""}}},
 		{"nearby members revive a resolved holder", detectByTest("testing/sim", "TestResolvedHolderIsNotAdoptedFromNearbyMembers"), []edit{
-			{"protocol/replication/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
+			{"protocol/replication/comparison/reconcile.go", "slices.DeleteFunc(c.adoptable,", "slices.DeleteFunc(verdict.FormerHolders,"},
 		}},
 		{"unconfirmed newcomer completes a cell", detectByTest("testing/sim", "TestForgottenNewcomersGiveNoAbsentVote/lapse false"), []edit{
-			{"protocol/replication/reconcile.go", " || c.localState.Unconfirmed.Overlaps(keys)", ""},
+			{"protocol/replication/comparison/reconcile.go", " || c.localState.Unconfirmed.Overlaps(keys)", ""},
 		}},
 		{"list from a restored disk covers a source", detectByTest("testing/sim", "TestListFromARestoredDiskDoesNotCoverASource"), []edit{
-			{"protocol/replication/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
+			{"protocol/replication/comparison/difference.go", "page.DiskEpoch != d.diskEpoch || ", ""},
 		}},
 		{"revoked holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "presence != PresenceMember && s.IsCovered(tenure)", "presence != PresenceMember && s.IsCovered(tenure), presence == PresenceGone"}}},
 		{"displaced holder is ignored", byEnumeration, []edit{{"rules/voting/verdict.go", "countPresent(tenure.Position, holder.Keys)", ""}}},
@@ -59,7 +59,7 @@ func init() {
 		{"comparison resolves a later departure", detectByTest("rules/voting", "TestComparisonIgnoresLaterEvents"), []edit{{"rules/voting/ledger.go", "holder.since <= finished.Epoch && ", ""}}},
 		{"comparison verifies a later loss", detectByTest("rules/voting", "TestComparisonIgnoresLaterEvents"), []edit{{"rules/voting/ledger.go", "return epoch < l.distrustEpoch", "return false"}}},
 		{"stalled member counts as a holder", detectByTest("testing/sim", "TestSecondEvictionIsRepairedToSixCopies/next takes over"), []edit{
-			{"protocol/replication/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
+			{"protocol/replication/repair/deferral.go", "missingBytes[position] >= previousBytes", "missingBytes[position] > previousBytes"},
 		}},
 		{"deferred cell votes after a restart", detectByTest("testing/sim", "TestRefusedReceiptEndsASuspension"), []edit{{"rules/voting/state.go", "return StateSuspended", "return StateDeferred"}}},
 	})

@@ -163,5 +163,10 @@ func (n *Network) DepartureTimeout() time.Duration {
 // LeaseDuration is how long a member may vote after it sent the heartbeats that renewed its lease.
 func (n *Network) LeaseDuration() time.Duration { return n.DepartureTimeout() / 2 }
 
+// MaxRetryDelay bounds the backoff of background work that waits for peers or for space.
+func (n *Network) MaxRetryDelay() time.Duration {
+	return max(n.Scale(5*time.Second), 500*time.Millisecond)
+}
+
 // ProofLifetime is the longest time from a challenge to the decision to delete that relies on it.
 func (n *Network) ProofLifetime() time.Duration { return max(n.Scale(time.Minute), 2*time.Second) }

@@ -2,7 +2,9 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"math/big"
 	"slices"
 )
@@ -215,3 +217,8 @@ func (r Range) Interpolate(numerator, denominator int) (key Key) {
 
 // Span returns the smallest range that contains keys, which must be ascending and not empty.
 func Span(keys ...Key) Range { return Range{First: keys[0], Last: keys[len(keys)-1]} }
+
+// ListSortedRanges returns the keys of byRange in ascending order.
+func ListSortedRanges[Value any](byRange map[Range]Value) []Range {
+	return slices.SortedFunc(maps.Keys(byRange), func(a, b Range) int { return cmp.Or(a.First.Compare(b.First), a.Last.Compare(b.Last)) })
+}

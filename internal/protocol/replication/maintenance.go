@@ -9,16 +9,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/comparison"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/repair"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/scrub"
 	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 )
 
-const (
-	maintenanceInterval = time.Second
-	// maxIdleMaintenanceDelay is added to maintenanceInterval while there is no hint to send and no catch-up.
-	maxIdleMaintenanceDelay    = 4 * time.Second
-	concurrentReplacementCount = 12
-	maxDamagedPerRound         = 1 << 16
-)
+// maxIdleMaintenanceDelay is added to repair.MaintenanceInterval while there is no hint to send and no catch-up.
+const maxIdleMaintenanceDelay = 4 * time.Second
 
 // maintainer runs the periodic duties of replication in one task.
 type maintainer struct {
@@ -27,47 +25,37 @@ type maintainer struct {
 	signal      sched.Signal
 	replica     *replica.Server
 	hints       *coordinator.HintSender
-	intake      *Intake
+	triggers    *repair.Triggers
 	summaries   *summary.Batcher
-	comparisons *comparisonService
-	replacer    *Replacer
+	comparisons *comparison.Service
+	replacer    *scrub.Replacer
 }
 
 // runMaintenance sends repair hints, replaces damaged records and watches the progress of a catch-up.
 func (s *maintainer) runMaintenance() {
 	var catchUp catchUpProgress
-	var isReplacing atomic.Bool
 	var refused record.RangeSet
 	hintedAt := s.Runtime.Now()
 	for {
-		sleptAt, timeout := s.Runtime.Now(), maintenanceInterval
-		if !s.Membership.GetLocalState().Ledger.IsCatchingUp() && !isReplacing.Load() {
+		sleptAt, timeout := s.Runtime.Now(), repair.MaintenanceInterval
+		if !s.Membership.GetLocalState().Ledger.IsCatchingUp() && !s.replacer.IsReplacing() {
 			timeout += min(maxIdleMaintenanceDelay, s.Network.DepartureTimeout()/5)
 		}
 		if s.signal.Wait(timeout) {
-			sched.Sleep(s.Runtime, maintenanceInterval) // One hint covers the writes that are missed meanwhile.
-			timeout += maintenanceInterval
+			sched.Sleep(s.Runtime, repair.MaintenanceInterval) // One hint covers the writes that are missed meanwhile.
+			timeout += repair.MaintenanceInterval
 		}
-		if s.Runtime.Now().Sub(sleptAt) > timeout+maintenanceInterval {
-			s.comparisons.pauseSignal.Notify() // The process was paused, so it has missed writes.
+		if s.Runtime.Now().Sub(sleptAt) > timeout+repair.MaintenanceInterval {
+			s.triggers.NotePause() // The process was paused, so it has missed writes.
 		}
 		// During an overload most writes are missed, and the comparisons that a hint requests wait for its end too.
-		if now := s.Runtime.Now(); !s.Client.IsOverloaded() || now.Sub(hintedAt) >= maxPostponement {
+		if now := s.Runtime.Now(); !s.Client.IsOverloaded() || now.Sub(hintedAt) >= repair.MaxPostponement {
 			s.hints.SendHints()
 			hintedAt = now
 		}
 		refused = s.compareRefusedWrites(refused)
 		s.checkCatchUp(&catchUp)
-		if isReplacing.Load() {
-			continue
-		}
-		if due := s.replacer.replacements.listDue(s.Store.ListDamaged(maxDamagedPerRound), s.Runtime.Now()); len(due) > 0 {
-			isReplacing.Store(true)
-			s.Runtime.Go(func() {
-				s.replacer.replaceDamaged(due)
-				isReplacing.Store(false)
-			})
-		}
+		s.replacer.StartReplacements()
 	}
 }
 
@@ -82,11 +70,11 @@ type catchUpProgress struct {
 // so that its groups get a seventh voter in the meantime. Small differences do not count: if those take that long, the network is overloaded,
 // and a step back would only add a copy of the node's range to its load.
 func (s *maintainer) checkCatchUp(progress *catchUpProgress) {
-	localState, fetchedBytes := s.Membership.GetLocalState(), s.intake.bulkFetchedBytes.Load()
+	localState, fetchedBytes := s.Membership.GetLocalState(), s.comparisons.GetBulkFetchedBytes()
 	if !localState.Ledger.IsCatchingUp() || localState.Self.GetState() != identity.StateActive {
 		progress.fetchingTime = 0
 	} else if fetchedBytes > progress.fetchedBytes {
-		progress.fetchingTime += maintenanceInterval
+		progress.fetchingTime += repair.MaintenanceInterval
 	}
 	progress.fetchedBytes = fetchedBytes
 	if progress.fetchingTime > s.Network.DepartureTimeout() && localState.Ring.HasFullGroups(localState.Self.Position()) && !progress.isPolling.Swap(true) {
@@ -103,7 +91,7 @@ func (s *maintainer) checkCatchUp(progress *catchUpProgress) {
 func (s *maintainer) compareRefusedWrites(previous record.RangeSet) (refused record.RangeSet) {
 	refused = s.replica.TakeRefusedKeys()
 	if keys := refused.Add(previous...); len(keys) > 0 {
-		s.comparisons.requestComparison(keys)
+		s.triggers.RequestComparison(keys)
 	}
 	return refused
 }

@@ -1,7 +1,8 @@
-// Package replication keeps the local store in step with the node's range: it compares cells, repairs them, copies a range at a join,
-// replaces damaged copies and hands records over after a revocation. It also assembles the packages replica and coordinator.
+// Package replication assembles the jobs that keep the local store in step with the node's range, and runs their periodic duties.
+// Each job is a package below it, and imports only earlier ones of alarm, intake, scrub, handover, comparison, repair and join.
+// It also assembles the packages replica and coordinator.
 //
-// Invariant: a range becomes complete only on a voting.Verdict, whose sources already have the same group for it.
+// Invariant: no job refers to Service. A job reaches a later one only through a function in its Config that does not wait for a peer.
 package replication
 
 import (
@@ -18,6 +19,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/alarm"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/comparison"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/handover"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/intake"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/join"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/repair"
+	"github.com/fenwick-commons/fenwick/internal/protocol/replication/scrub"
 	"github.com/fenwick-commons/fenwick/internal/protocol/summary"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
@@ -29,6 +37,12 @@ type Options struct {
 	// By default a step is 1/32 to 1/4 of its range. A value above the node's capacity activates it at one instant, which saves gossip
 	// and delays all pruning until the copy ends; use it only to measure that. See journal/decisions/take-over.md.
 	StepBytes int64 `toml:"step_bytes"`
+}
+
+// Checkpointer is the subset of checkpoint.Service that comparisons and joins call.
+type Checkpointer interface {
+	comparison.Checkpointer
+	SaveCheckpoints(record.RangeSet)
 }
 
 // Config holds a Service's dependencies.
@@ -47,7 +61,7 @@ type Config struct {
 	Checkpoints  Checkpointer
 	// SignOrigin is metering.Entry.SignOrigin.
 	SignOrigin func(key record.Key, forwarders []*identity.Member) *wire.Origin
-	Listings   ListingSampler
+	Listings   comparison.ListingSampler
 	// CheckReachable, if not nil, returns an error while no peer can connect to this node.
 	CheckReachable func() error
 	// IsTooSmall reports that the capacity cannot hold the share of the certificate. A joining node then takes over nothing.
@@ -60,18 +74,18 @@ type Service struct {
 	*coordinator.Coordinator
 	Replica *replica.Server
 	// Stage has the batches that peers are fetching.
-	Stage     *bulk.Stage
-	Intake    *Intake
-	Summaries *SummaryServer
-	Joiner    *Joiner
-	Replacer  *Replacer
-	HandOver  *HandOver
+	Stage       *bulk.Stage
+	Intake      *intake.Service
+	Comparisons *comparison.Service
+	Summaries   *comparison.SummaryServer
+	Joiner      *join.Joiner
+	Replacer    *scrub.Replacer
+	HandOver    *handover.Service
 
-	config      *Config
-	alarms      *alarmSet
-	comparisons *comparisonService
-	deferrals   *deferralService
-	maintainer  *maintainer
+	config     *Config
+	alarms     *alarm.Set
+	repairs    *repair.Service
+	maintainer *maintainer
 }
 
 // New returns a service that answers requests, but starts no background task until Start.
@@ -79,37 +93,51 @@ func New(dependencies Config) *Service {
 	config, runtime := &dependencies, dependencies.Runtime
 	summaries := summary.NewBatcher(runtime, config.Client, config.Membership, config.Network.LeaseDuration())
 	unfetchable, authenticator := replica.NewUnfetchableSet(config.Store), pairwise.NewAuthenticator(config.Key)
-	replacements, maintenanceSignal := &replacementTable{}, runtime.NewSignal()
-	s := &Service{Stage: bulk.NewStage(runtime, config.Store), config: config, alarms: &alarmSet{Config: config, texts: map[alarmKind]string{}}}
+	maintenanceSignal, triggers := runtime.NewSignal(), repair.NewTriggers(runtime, config.Network, config.Membership.Subscribe())
+	s := &Service{Stage: bulk.NewStage(runtime, config.Store), config: config}
+	s.alarms = alarm.NewSet(alarm.Config{Logger: config.Logger, Network: config.Network, Membership: config.Membership, IsTooSmall: config.IsTooSmall})
 	s.Replica = replica.NewServer(replica.Config{
 		Runtime: runtime, Network: config.Network, Key: config.Key, Membership: config.Membership, Store: config.Store, Governor: config.Governor,
 		Stage: s.Stage, Summaries: summaries, Unfetchable: unfetchable, Authenticator: authenticator,
-		CancelAudits: config.CancelAudits, EndSuspension: config.endSuspension, RefusalSignal: maintenanceSignal,
+		CancelAudits: config.CancelAudits, RefusalSignal: maintenanceSignal,
+		EndSuspension: func(keys record.Range, reason string) { s.repairs.Deferrals.EndSuspension(keys, reason) },
 	})
 	s.Coordinator = coordinator.New(coordinator.Config{
 		Runtime: runtime, Network: config.Network, Key: config.Key, Client: config.Client, Membership: config.Membership, Store: config.Store,
 		Replica: s.Replica, Governor: config.Governor, Stage: s.Stage, Summaries: summaries, Authenticator: authenticator,
 		Options: config.Options.Options, SignOrigin: config.SignOrigin, HintSignal: maintenanceSignal,
 	})
-	s.Intake = &Intake{Config: config, stage: s.Stage, downloader: s.Downloader}
-	s.comparisons = &comparisonService{
-		Config: config, summarizer: newSummarizer(config.Store), intake: s.Intake, alarms: s.alarms,
-		summaries: summaries, unfetchable: unfetchable, replacements: replacements,
-		admission: &admissionWindow{runtime: runtime, getCongestion: config.Client.GetCongestion},
-		slots:     newTransferSlots(runtime), stalls: stallTracker{Config: config, cells: map[record.Range]undecidedCell{}},
-		repairSignal: config.Membership.Subscribe(), pauseSignal: runtime.NewSignal(),
-	}
-	s.deferrals = &deferralService{Config: config, summaries: summaries, comparisons: s.comparisons}
-	s.Joiner = &Joiner{Config: config, alarms: s.alarms, summaries: summaries, comparisons: s.comparisons, deferrals: s.deferrals}
-	s.Replacer = &Replacer{Config: config, intake: s.Intake, summaries: summaries, replacements: replacements, reader: s.Reader}
-	s.Summaries = &SummaryServer{
-		Config: config, alarms: s.alarms, summarizer: s.comparisons.summarizer, unfetchable: unfetchable, comparisons: s.comparisons,
-		replacer: s.Replacer, answerMutex: sched.NewMutex(runtime),
-	}
-	s.HandOver = &HandOver{Config: config, alarms: s.alarms}
+	s.Intake = &intake.Service{Config: intake.Config{
+		Runtime: runtime, Network: config.Network, Membership: config.Membership, Store: config.Store, Governor: config.Governor,
+		Stage: s.Stage, Downloader: s.Downloader,
+		EndDeferral: func(keys record.Range, reason string) { s.repairs.Deferrals.EndDeferral(keys, reason) },
+	}}
+	s.Replacer = &scrub.Replacer{Config: scrub.Config{
+		Runtime: runtime, Network: config.Network, Membership: config.Membership, Store: config.Store, Governor: config.Governor,
+		Intake: s.Intake, Summaries: summaries, Reader: s.Reader,
+	}}
+	s.HandOver = &handover.Service{Config: handover.Config{
+		Runtime: runtime, Network: config.Network, Key: config.Key, Client: config.Client, Membership: config.Membership, Store: config.Store,
+		Governor: config.Governor, Alarms: s.alarms, CapacityBytes: config.CapacityBytes,
+	}}
+	s.Comparisons = comparison.New(comparison.Config{
+		Runtime: runtime, Network: config.Network, Client: config.Client, Membership: config.Membership, Store: config.Store,
+		Alarms: s.alarms, Intake: s.Intake, Replacer: s.Replacer, Summaries: summaries, Unfetchable: unfetchable,
+		Checkpoints: config.Checkpoints, Listings: config.Listings, RequestComparison: triggers.RequestComparison, NewGroupProbe: triggers.NewGroupProbe,
+	})
+	s.Summaries = comparison.NewSummaryServer(s.Comparisons)
+	s.repairs = repair.New(repair.Config{
+		Runtime: runtime, Logger: config.Logger, Network: config.Network, Client: config.Client, Membership: config.Membership, Store: config.Store,
+		Summaries: summaries, Comparisons: s.Comparisons, Triggers: triggers,
+	})
+	s.Joiner = &join.Joiner{Config: join.Config{
+		Runtime: runtime, Logger: config.Logger, Network: config.Network, Client: config.Client, Membership: config.Membership, Store: config.Store,
+		Alarms: s.alarms, Summaries: summaries, Comparisons: s.Comparisons, Deferrals: s.repairs.Deferrals, SaveCheckpoints: config.Checkpoints.SaveCheckpoints,
+		CheckReachable: config.CheckReachable, IsTooSmall: config.IsTooSmall, CapacityBytes: config.CapacityBytes, StepBytes: config.Options.StepBytes,
+	}}
 	s.maintainer = &maintainer{
-		Config: config, signal: maintenanceSignal, replica: s.Replica, hints: s.Hints, intake: s.Intake, summaries: summaries,
-		comparisons: s.comparisons, replacer: s.Replacer,
+		Config: config, signal: maintenanceSignal, replica: s.Replica, hints: s.Hints, triggers: triggers, summaries: summaries,
+		comparisons: s.Comparisons, replacer: s.Replacer,
 	}
 	return s
 }
@@ -117,8 +145,8 @@ func New(dependencies Config) *Service {
 // Start starts the background tasks.
 func (s *Service) Start() {
 	for _, run := range []func(){
-		s.comparisons.runRepair, s.deferrals.runDeferralPolls, s.comparisons.runPeriodicChecks, s.Joiner.runJoin,
-		s.maintainer.runMaintenance, s.Replacer.runScrub, s.HandOver.runHandOver, s.alarms.runRevokedHoldersAlarm, s.config.runExtentUpdates,
+		s.repairs.RunRepair, s.repairs.Deferrals.RunDeferralPolls, s.repairs.RunPeriodicChecks, s.Joiner.RunJoin,
+		s.maintainer.runMaintenance, s.Replacer.RunScrub, s.HandOver.RunHandOver, s.alarms.RunRevokedHoldersAlarm, s.config.runExtentUpdates,
 	} {
 		s.config.Runtime.Go(run)
 	}
@@ -133,23 +161,27 @@ type Stats struct {
 // GetStats returns the current counters and alarms.
 func (s *Service) GetStats() Stats {
 	return Stats{
-		FetchedBytes: s.Intake.fetchedBytes.Load(), ReconciliationBytes: s.comparisons.summaries.GetExchangedBytes(),
-		WantedCount: int64(s.comparisons.unfetchable.CountKeys()), Alarms: s.alarms.listTexts(),
+		FetchedBytes: s.Comparisons.GetFetchedBytes(), ReconciliationBytes: s.Comparisons.Summaries.GetExchangedBytes(),
+		WantedCount: int64(s.Comparisons.Unfetchable.CountKeys()), Alarms: s.alarms.ListTexts(),
 	}
 }
 
-// ListShortKeys returns the cells in which the node may lack records because it had no space for them.
-func (s *Service) ListShortKeys() record.RangeSet { return s.comparisons.shortage.listKeys() }
-
 // HasUnfetchableKey reports whether a member has listed a record in keys that the node could not fetch, and that may be saved.
 func (s *Service) HasUnfetchableKey(keys record.Range) bool {
-	return s.comparisons.unfetchable.HasUnresolvedKey(keys)
+	return s.Comparisons.Unfetchable.HasUnresolvedKey(keys)
 }
 
 // ListPossibleLossKeys returns the cells whose comparisons have raised the possible-loss alarm.
-func (s *Service) ListPossibleLossKeys() record.RangeSet { return s.alarms.listKeys(alarmPossibleLoss) }
+func (s *Service) ListPossibleLossKeys() record.RangeSet {
+	return s.alarms.ListKeys(alarm.KindPossibleLoss)
+}
 
 // CompareCompleteCells starts a comparison of the complete cells in keys. It never blocks.
 func (s *Service) CompareCompleteCells(keys record.RangeSet) {
-	s.comparisons.requestComparison(keys.Intersect(s.config.Membership.GetLocalState().Ledger.ListKeys(voting.StateComplete)))
+	s.repairs.Triggers.RequestComparison(keys.Intersect(s.config.Membership.GetLocalState().Ledger.ListKeys(voting.StateComplete)))
+}
+
+// NoteRefusedChallenge starts the copy of a suspended cell in keys, because a pruner may need this node's proof.
+func (s *Service) NoteRefusedChallenge(keys record.Range) {
+	s.repairs.Deferrals.EndSuspension(keys, "a member needs a proof")
 }

@@ -19,7 +19,7 @@ func (n *Node) newMetering(fs vfs.FS) *metering.Service {
 		},
 		IsComplete: func(key record.Key) bool {
 			keys := record.Span(key)
-			return n.membership.GetLocalState().MayVoteAbsent(n.runtime.Now(), keys) && !n.replication.ListShortKeys().Overlaps(keys)
+			return n.membership.GetLocalState().MayVoteAbsent(n.runtime.Now(), keys) && !n.replication.Comparisons.ListShortKeys().Overlaps(keys)
 		},
 		FindStoredSize: func(key record.Key) (size int, isStored bool) {
 			if entries := n.store.AppendEntries(nil, record.Span(key), 1); len(entries) > 0 {

@@ -62,7 +62,7 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 	}
 	// A joining node copies keys before it takes them over.
 	compared := localState.Ledger.ListKeys(voting.StateComplete, voting.StateIncomplete).Add(localState.Ledger.ListKeys(voting.StateFetching).Intersect(localState.Self.Reach)...)
-	snapshot.Held = compared.Subtract(n.replication.ListShortKeys()).Subtract(n.replication.Replacer.ListUnreplacedCells())
+	snapshot.Held = compared.Subtract(n.replication.Comparisons.ListShortKeys()).Subtract(n.replication.Replacer.ListUnreplacedCells())
 	if snapshot.Status.Voting && localState.Ledger.IsComplete() {
 		n.isRefilling.Store(false)
 	}
@@ -71,7 +71,7 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 		snapshot.Held = snapshot.Held.Subtract(incomplete.Subtract(selectKeysWithHistory(localState, incomplete)))
 	}
 	if !snapshot.HasLease {
-		snapshot.PreviouslyHeld = selectKeysWithHistory(localState, localState.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.ListShortKeys()))
+		snapshot.PreviouslyHeld = selectKeysWithHistory(localState, localState.Ledger.ListKeys(voting.StateCatchingUp).Subtract(n.replication.Comparisons.ListShortKeys()))
 	}
 	unverified := n.store.ListUnverifiedKeys()
 	snapshot.Held, snapshot.PreviouslyHeld = snapshot.Held.Subtract(unverified), snapshot.PreviouslyHeld.Subtract(unverified)

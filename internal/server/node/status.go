@@ -30,7 +30,7 @@ func (n *Node) collectStatus() api.Status {
 	status.LacksLease = !localState.HasLease(n.runtime.Now())
 	status.Voting = status.NotVotingReason == ""
 	status.IsCatchUpBlocked = status.NotVotingReason == reasonCatchingUp && localState.HasSupport(n.runtime.Now()) &&
-		localState.Ledger.IsCaughtUpExcept(n.replication.ListBlockedKeys())
+		localState.Ledger.IsCaughtUpExcept(n.replication.Comparisons.ListBlockedKeys())
 	status.NotSynchronizedReason = cmp.Or(status.NotVotingReason, n.describePendingKeys(localState))
 	status.Synchronized, status.AwaitedMembers = status.NotSynchronizedReason == "", n.replication.ListAwaitedMembers()
 	// The surplus is counted before the store's statistics are read, so that a record being deleted shows in at least one of them.
