@@ -36,7 +36,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchmarkCommand("deposit", "Time import, export, restore, check and a nightly import on many small files", addBenchDepositFlags),
 		newBenchmarkCommand("deep", "Crash, reconcile and prune a node with millions of records", addBenchDeepFlags),
 		newBenchmarkCommand("churn", "Run 1,000 nodes idle, and then under departures, joins and pauses", addBenchChurnFlags),
-		newBenchmarkCommand("members", "Measure one node with the member table of a large, old network", addBenchMembersFlags),
+		newBenchmarkCommand("members", "Measure one active node among 40,000 members", addBenchMembersFlags),
 		newBenchmarkCommand("events", "Measure the CPU time, calls and handshakes of one join, eviction and return", addBenchEventsFlags),
 		newBenchmarkCommand("costs", "Measure the CPU time, calls and handshakes of one upload, read and 404", addBenchCostsFlags),
 		newBenchmarkCommand("peak", "Sustain 15,000 uploads per second under churn, locally or through --gateway", addBenchPeakFlags),
@@ -225,6 +225,11 @@ func addBenchMembersFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	flags.IntVar(&members.DayCount, "days", 365, "the network's age in daily snapshots")
 	flags.Float64Var(&members.ChurnFraction, "churn", 0.05, "fraction of the members that joins or leaves in each hour")
 	flags.DurationVar(&members.Duration, "duration", 5*time.Minute, "real time under churn")
+	flags.Float64Var(&members.MassFraction, "mass", 0.1, "fraction of the members that is then evicted and returns; 0 skips that")
+	flags.DurationVar(&members.MassDuration, "mass-duration", 2*time.Minute, "real time from the first of those evictions to the last activation")
+	flags.BoolVar(&members.IsFounder, "founder", false, "make the node and all members founders of a new network, without --departures and --days")
+	flags.DurationVar(&members.Hour, "hour", time.Hour, "the network's time scale, for its timers alone")
+	flags.IntVar(&members.ProcessorCount, "processors", 1, "the node's GOMAXPROCS")
 	flags.BoolVar(&members.UsesNATTraversal, "nat-traversal", false, "turn NAT traversal on, in a network namespace of its own; needs root")
 	return func() bench.Benchmark { return members }
 }

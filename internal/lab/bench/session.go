@@ -221,6 +221,14 @@ func checkAtLeast[Number ~int | ~int64 | ~float64](name string, value, minimum N
 	return fmt.Errorf("--%s is %v, expected at least %v", name, value, minimum)
 }
 
+// checkAtMost is checkAtLeast for an upper limit.
+func checkAtMost[Number ~int | ~int64 | ~float64](name string, value, maximum Number) error {
+	if value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, expected at most %v", name, value, maximum)
+}
+
 // checkRecordSize requires enough bytes for random records to be distinct.
 func checkRecordSize(size datadir.Size) error {
 	if size < 16 || size > record.MaxSize {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -41,7 +42,8 @@ func ReadProcessUsage(pids []int) (total ProcessUsage, err error) {
 }
 
 // memoryUsage is in MiB. The proportional size divides shared pages, such as the executable's, among the processes that map them.
-type memoryUsage struct{ resident, peakResident, proportional float64 }
+// The private size leaves out all pages of files.
+type memoryUsage struct{ resident, peakResident, proportional, private float64 }
 
 func readMemoryUsage(pid int) (memoryUsage, error) {
 	process, err := procfs.NewProc(pid)
@@ -50,7 +52,7 @@ func readMemoryUsage(pid int) (memoryUsage, error) {
 	}
 	status, statusError := process.NewStatus()
 	mappings, mappingsError := process.ProcSMapsRollup()
-	return memoryUsage{toMebibytes(status.VmRSS), toMebibytes(status.VmHWM), toMebibytes(mappings.Pss)}, errors.Join(statusError, mappingsError)
+	return memoryUsage{toMebibytes(status.VmRSS), toMebibytes(status.VmHWM), toMebibytes(mappings.Pss), toMebibytes(status.RssAnon + status.RssShmem)}, errors.Join(statusError, mappingsError)
 }
 
 func toMebibytes[Integer int64 | uint64](byteCount Integer) float64 {
@@ -87,6 +89,32 @@ func measureAllocatedBytes(directory string) (allocatedBytes int64, err error) {
 		return nil
 	})
 	return allocatedBytes, err
+}
+
+// measureUnsharedBytes is measureAllocatedBytes without the files that have other hard links.
+func measureUnsharedBytes(directory string) (allocatedBytes int64, err error) {
+	err = walkFiles(directory, func(_ string, information fs.FileInfo) error {
+		if statistics := information.Sys().(*syscall.Stat_t); statistics.Nlink == 1 {
+			allocatedBytes += statistics.Blocks * 512
+		}
+		return nil
+	})
+	return allocatedBytes, err
+}
+
+// countSockets returns the number of sockets that the process with pid has open.
+func countSockets(pid int) (socketCount int, err error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	targets, err := process.FileDescriptorTargets()
+	for _, target := range targets {
+		if strings.HasPrefix(target, "socket:") {
+			socketCount++
+		}
+	}
+	return socketCount, err
 }
 
 // checkProcess returns an error if the process with pid has exited.

@@ -1,11 +1,13 @@
 // Package population plays every other member of a large, old network towards one real node.
-// The members to which that node sends heartbeats have transports. All others share an address that closes each connection.
+// The members near that node have transports and empty stores. All others share an address that closes each connection.
 package population
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
@@ -16,30 +18,33 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
-	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 )
 
 const (
-	standardCapacityBytes = 2_000_000_000_000
+	// CapacityBytes is the standard capacity.
+	CapacityBytes = 1 << 30
 	// joinStepCount is the number of records with a reach that a newcomer signs in a network of 40,000.
 	joinStepCount = 4
 )
 
-// Config describes a population.
+// Config describes a population. ActiveCount includes the node under test.
 type Config struct {
 	Seed                   uint64
 	RingCount, ActiveCount int
+	Hour                   time.Duration
 	// DepartedCount members are evicted and not yet retired. The founders are retired.
 	DepartedCount int
 	// ReturnFraction of the joins are returns of departed members.
 	ReturnFraction float64
 	// SnapshotCount is the age of the network in daily snapshots, at least 2.
 	SnapshotCount int
-	// Host is the local IP address of every member.
-	Host netip.Addr
+	// IsFounding makes every active member and the node under test a founder. DepartedCount and SnapshotCount then have no effect.
+	IsFounding bool
+	// NodeAddress is that of the node under test. The other members listen on its IP address.
+	NodeAddress netip.AddrPort
 }
 
 // Population is the members of a network, apart from the node under test. One goroutine calls its methods.
@@ -54,12 +59,19 @@ type Population struct {
 	random    *rand.Rand
 	table     *membertable.SharedTable
 	hosts     *hostSet
-	// serials has the serial of each active member, which determines its key. activeRing has those members.
+	vicinity  *vicinity
+	relay     relay
+	// contact is the node's bootstrap peer and its first relay. It never departs.
+	contact *identity.Member
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+
+	// serials has the serial of each active member, which determines its key. activeRing has those members on one ring.
 	serials    map[placement.Position]uint64
 	activeRing *placement.Ring
 	lastSerial uint64
-	// absent has the departed members that have not returned, in random order.
-	absent         []*identity.Member
+	// absent has the departed members that have not returned, in random order, and joins those that are not active yet.
+	absent, joins  []*identity.Member
 	dueReturnCount float64
 	// floor is that of the latest snapshot.
 	floor uint64
@@ -67,49 +79,82 @@ type Population struct {
 
 // Start signs the records of every member, and starts the transports. The caller must call Close.
 func Start(config Config) (*Population, error) {
+	ctx, cancel := context.WithCancel(context.Background())
 	p := &Population{
-		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), table: membertable.NewSharedTable(),
-		serials: map[placement.Position]uint64{}, floor: uint64(config.SnapshotCount-2) * identity.EraLength,
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), table: membertable.NewSharedTable(), serials: map[placement.Position]uint64{}, cancel: cancel,
+	}
+	if !config.IsFounding {
+		p.floor = uint64(config.SnapshotCount-2) * identity.EraLength
 	}
 	p.authority = p.deriveKey(0)
 	p.Network = &identity.Network{
-		Version: identity.SelectNetworkVersion(config.RingCount), Authority: p.authority.Public(), Hour: identity.Duration(time.Hour),
-		RingCount: config.RingCount, StandardCapacityBytes: standardCapacityBytes,
+		Version: identity.CurrentNetworkVersion, Authority: p.authority.Public(), Hour: identity.Duration(config.Hour),
+		RingCount: config.RingCount, StandardCapacityBytes: CapacityBytes,
 	}
-	p.NodeCertificate = p.admitMembers(1)[0].Certificate
-	p.NodeKey = p.deriveKey(p.lastSerial)
-	founders, departed, active := p.admitMembers(quorum.GroupSize), p.admitMembers(config.DepartedCount), p.admitMembers(config.ActiveCount)
-	positions := make([]placement.Position, len(active))
-	for index, member := range active {
-		positions[index], p.serials[member.Position()] = member.Position(), member.Certificate.GetSerial()
-	}
-	p.activeRing = placement.NewRingOf(positions)
+	node := p.admitMembers(1)[0]
+	p.NodeKey, p.NodeCertificate = p.deriveKey(p.lastSerial), node.Certificate
+	active := p.admitMembers(config.ActiveCount - 1)
+	p.vicinity = newVicinity(p.table, &p.NodeCertificate, active, config.RingCount)
 	var err error
-	if p.hosts, err = startHosts(p, active); err != nil {
+	if p.hosts, err = newHostSet(&p.NodeCertificate, config.NodeAddress); err != nil {
 		return nil, err
 	}
-	for _, founder := range founders {
-		p.Network.Founders = append(p.Network.Founders, identity.NewFounder(p.authority, founder.Certificate, p.hosts.silentAddresses))
+	for _, member := range active {
+		p.serials[member.Position()] = member.Certificate.GetSerial()
+		if err := p.startHost(member); err != nil {
+			return nil, errors.Join(err, p.Close())
+		}
 	}
-	all := slices.Concat(departed, active)
-	p.absent = departed
+	p.activeRing = placement.NewRingOf(slices.Collect(maps.Keys(p.serials)))
+	contactPosition := memberview.SelectPanel(p.activeRing, node.Position())[0]
+	if config.IsFounding {
+		p.signFounders(append(active, node))
+		p.storeMembers(append(active, node))
+	} else if err := p.signHistory(active); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	p.serials[node.Position()], p.activeRing = node.Certificate.GetSerial(), p.activeRing.WithHolder(node.Position(), "")
+	p.contact = p.table.FindMember(contactPosition)
+	p.tasks.Go(func() { p.runRelay(ctx) })
+	p.tasks.Go(func() { p.runHeartbeats(ctx) })
+	return p, nil
+}
+
+// signFounders replaces members by their records as founders, and lists those in the network file.
+func (p *Population) signFounders(members []*identity.Member) {
+	p.Network.Founders = make([]identity.Member, len(members))
+	runInParallel(len(members), func(index int) {
+		member := members[index]
+		*member = identity.NewFounder(p.authority, member.Certificate, p.hosts.getAddresses(member.Position()))
+		p.Network.Founders[index] = *member
+	})
+	p.Network.SignFounders(p.authority)
+}
+
+// signHistory fills the table of a network whose founders are retired.
+func (p *Population) signHistory(active []*identity.Member) error {
+	p.signFounders(p.admitMembers(quorum.GroupSize))
+	p.absent = p.admitMembers(p.config.DepartedCount)
+	all := slices.Concat(p.absent, active)
 	runInParallel(len(all), func(index int) {
 		p.signMember(all[index])
-		if index < len(departed) {
+		if index < len(p.absent) {
 			p.signEviction(all[index])
 		}
 	})
-	slices.SortFunc(all, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
-	p.table.StoreMembers(all...)
+	p.storeMembers(all)
 	// Every member was present at the previous snapshot, so the departed ones are not retired.
 	previous := retirement.Table{Latest: &retirement.Snapshot{Listing: retirement.Listing{Floor: p.floor}}}
 	for _, member := range all {
 		previous.Present = append(previous.Present, retirement.Tenure{Position: member.Position(), Incarnation: member.Incarnation})
 	}
-	if err := errors.Join(p.publishSnapshot(&previous), p.PublishSnapshot()); err != nil {
-		return nil, errors.Join(err, p.Close())
-	}
-	return p, nil
+	return errors.Join(p.publishSnapshot(&previous), p.PublishSnapshot())
+}
+
+// storeMembers sorts members by position, and stores them.
+func (p *Population) storeMembers(members []*identity.Member) {
+	slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
+	p.table.StoreMembers(members...)
 }
 
 // PublishSnapshot signs the next snapshot, of which the node learns with its next heartbeat.
@@ -125,7 +170,11 @@ func (p *Population) publishSnapshot(table *retirement.Table) error {
 }
 
 // Close stops the transports.
-func (p *Population) Close() error { return p.hosts.close() }
+func (p *Population) Close() error {
+	p.cancel()
+	p.tasks.Wait()
+	return p.hosts.close()
+}
 
 func runInParallel(count int, run func(index int)) {
 	var workers sync.WaitGroup
@@ -171,70 +220,6 @@ func (p *Population) drawPrefixes(serial uint64) placement.RingPrefixes {
 func (p *Population) signMember(member *identity.Member) {
 	member.Addresses = p.hosts.getAddresses(member.Position())
 	*member = member.Sign(p.Network.Authority, p.deriveKey(member.Certificate.GetSerial()))
-}
-
-// listHeartbeatTargets returns the panel of the node, and its two neighbors in the order of identities.
-func (p *Population) listHeartbeatTargets() []placement.Position {
-	position := p.NodeCertificate.Position
-	return append(memberview.SelectPanel(p.activeRing, position), p.activeRing.ListNeighbors(placement.NewRingPositions(position, ""), 1)...)
-}
-
-// ReplaceMember pushes to the node the eviction of a member without a transport, and then each record of a join or a return.
-// It calls pause after each of those RecordsPerReplacement records.
-func (p *Population) ReplaceMember(pause func() error) error {
-	records, newcomer := []*identity.Member{p.evictMember()}, p.drawJoiner()
-	joining := *newcomer
-	joining.State = identity.StateJoining
-	for step := range joinStepCount + 1 {
-		joining.Sequence = uint64(step + 1)
-		if step > 0 {
-			joining.Reach = record.RangeSet{{Last: record.FullRange.Interpolate(step, joinStepCount+1)}}
-		}
-		records = append(records, new(joining))
-	}
-	p.serials[newcomer.Position()], p.activeRing = newcomer.Certificate.GetSerial(), p.activeRing.WithHolder(newcomer.Position(), "")
-	for index, member := range append(records, newcomer) {
-		if index > 0 {
-			p.signMember(member)
-		}
-		p.table.StoreMembers(member)
-		if err := p.hosts.pushMember(member); err != nil {
-			return err
-		}
-		if err := pause(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// drawJoiner returns the unsigned, active record of a returner or a newcomer. Returns are evenly spaced, so that a short run has their share.
-func (p *Population) drawJoiner() *identity.Member {
-	p.dueReturnCount += p.config.ReturnFraction
-	if p.dueReturnCount < 1 || len(p.absent) == 0 {
-		return p.admitMembers(1)[0]
-	}
-	returner := *p.absent[0]
-	p.absent, p.dueReturnCount = p.absent[1:], p.dueReturnCount-1
-	returner.Incarnation, returner.Evictions = p.floor, nil
-	return &returner
-}
-
-// RecordsPerReplacement is the number of member records in one call of ReplaceMember.
-const RecordsPerReplacement = joinStepCount + 3
-
-// evictMember returns a valid eviction of a random active member that has no transport.
-func (p *Population) evictMember() *identity.Member {
-	var evicted identity.Member
-	for position := range p.activeRing.WalkNearestByIdentity(sha256.Sum256(binary.BigEndian.AppendUint64(nil, p.random.Uint64()))) {
-		if p.hosts.transports[position] == nil {
-			evicted = *p.table.FindMember(position)
-			break
-		}
-	}
-	p.signEviction(&evicted)
-	p.activeRing = p.activeRing.WithoutHolder(evicted.Position())
-	return &evicted
 }
 
 // signEviction adds the votes of the present panel of evicted.

@@ -105,13 +105,19 @@ func (s *SharedTable) HandleRequest(replier *identity.Member, request transport.
 			return s.table.HandleCompareTombstones(request, false)
 		})
 	case wire.MethodGossip:
-		return wire.Handle(request, s.handleGossip)
+		return wire.Handle(request, func(header *wire.Gossip) transport.Message { return s.handleGossip(replier, header) })
 	}
 	return wire.StatusRefused.NewReply()
 }
 
-func (s *SharedTable) handleGossip(request *wire.Gossip) transport.Message {
+// handleGossip requests a sixth of the offered records, because each member gets about 6 offers of a record.
+func (s *SharedTable) handleGossip(replier *identity.Member, request *wire.Gossip) transport.Message {
 	var reply wire.Gossip
+	for _, id := range request.Offered {
+		if (uint64(id)^replier.Certificate.GetSerial())%6 == 0 {
+			reply.Requested = append(reply.Requested, id)
+		}
+	}
 	for index := range request.Members {
 		pushed := &request.Members[index]
 		if known := s.table.FindMember(pushed.Position()); known != nil && identity.CompareMembers(pushed, known) < 0 {
