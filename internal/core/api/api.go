@@ -91,6 +91,8 @@ type CopyCheck struct {
 	Saved bool `json:"saved"`
 	// UnfinishedCount is the members without a proof that were busy, late, not voting, in another view, or stalled but not yet down. They may have the record.
 	UnfinishedCount int `json:"unfinished_count,omitempty"`
+	// AwaitedMembers, for a record that is not Saved, are the unfinished members and those that are down.
+	AwaitedMembers []placement.Position `json:"awaited_members,omitempty"`
 	// NotFound is the authoritative answer that the record is not stored.
 	NotFound bool `json:"not_found,omitempty"`
 	// Withheld reports that the record is on the gateway's denylist, and was not checked.

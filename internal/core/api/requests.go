@@ -1,5 +1,11 @@
 package api
 
+import (
+	"errors"
+
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+)
+
 // QuorumError is the failure of a read or write that was sent to its close group.
 type QuorumError struct {
 	Err error
@@ -11,6 +17,16 @@ func (e *QuorumError) Error() string { return e.Err.Error() }
 
 // Unwrap returns Err.
 func (e *QuorumError) Unwrap() error { return e.Err }
+
+// ListAwaitedMembers returns the positions of the Members of the QuorumError in err, if there is one.
+func ListAwaitedMembers(err error) (positions []placement.Position) {
+	if failure, ok := errors.AsType[*QuorumError](err); ok {
+		for _, member := range failure.Members {
+			positions = append(positions, member.Position)
+		}
+	}
+	return positions
+}
 
 // RequestOutcomes counts the clients' requests of one kind that ended in the last minute.
 type RequestOutcomes struct {

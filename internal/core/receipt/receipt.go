@@ -47,6 +47,8 @@ type Record struct {
 	// Block is the content of a record that links to other blocks of the tree.
 	Block []byte `json:"block,omitempty"`
 	Error string `json:"error,omitempty"`
+	// AwaitedMembers are the holders that have not signed, with Error, or the notaries, with NotaryError.
+	AwaitedMembers []placement.Position `json:"awaited_members,omitempty"`
 }
 
 // Signature is one holder's statement that it had the record on disk at SignedAt.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
 
@@ -65,6 +66,8 @@ type BatchWriteResult struct {
 	Status  int        `json:"status"`
 	Code    Code       `json:"code,omitempty"`
 	Message string     `json:"error,omitempty"`
+	// AwaitedMembers is as in Error.
+	AwaitedMembers []placement.Position `json:"awaited_members,omitempty"`
 }
 
 // BatchError is the payload of a Frame with IsError.

@@ -35,7 +35,12 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"error"`
+	// AwaitedMembers are the members of the record's close group that gave no receipt or vote.
+	AwaitedMembers []placement.Position `json:"awaited_members,omitempty"`
 }
+
+// DepartureTimeoutHeader has the network's departure timeout in whole seconds, rounded up. Every response has it.
+const DepartureTimeoutHeader = "Fenwick-Departure-Timeout"
 
 // MemberList is the response of GET /v1/members.
 type MemberList struct {

@@ -91,6 +91,21 @@ func (p *pendingRecord) describeFailure() string {
 	return fmt.Sprintf("%d of %d required signatures (%s)", len(p.listSigned()), p.revoked.GetWriteQuorum(), strings.Join(reasons, "; "))
 }
 
+func (p *pendingRecord) listAwaitedMembers() (positions []placement.Position) {
+	for index, current := range p.attestations {
+		if current.member == nil {
+			positions = append(positions, p.group[index])
+		}
+	}
+	return positions
+}
+
+// isStalled reports whether too few members of the group of p answer pings for a quorum.
+func (c *Collector) isStalled(p *pendingRecord) bool {
+	view := c.Membership.GetLocalState().View
+	return slices.Equal(p.group, view.Ring.FindGroup(p.key)) && !p.revoked.IsSaved(c.Client.CountResponsive(view.GetMembers(p.group)))
+}
+
 // CollectReceipts implements api.Node.
 func (c *Collector) CollectReceipts(keys []record.Key) receipt.Document {
 	deadline := c.Runtime.Now().Add(roundStartTimeout)
@@ -107,6 +122,9 @@ func (c *Collector) CollectReceipts(keys []record.Key) receipt.Document {
 			delays.Reset()
 		}
 		pending = slices.DeleteFunc(pending, (*pendingRecord).isComplete)
+		if slices.ContainsFunc(records, (*pendingRecord).isComplete) { // A stalled group must not delay the other records' receipts.
+			pending = slices.DeleteFunc(pending, c.isStalled)
+		}
 		if len(pending) == 0 || idlePassCount+1 >= maxIdlePassCount || c.Runtime.Now() >= deadline {
 			return c.buildDocument(keys, records, deadline.Add(roundTimeout+notaryTimeout))
 		}
@@ -222,7 +240,7 @@ func (c *Collector) buildDocument(keys []record.Key, records []*pendingRecord, d
 		item.Key = key
 		index, _ := slices.BinarySearchFunc(records, key, func(current *pendingRecord, key record.Key) int { return current.key.Compare(key) })
 		if !records[index].isComplete() {
-			item.Error = records[index].describeFailure()
+			item.Error, item.AwaitedMembers = records[index].describeFailure(), records[index].listAwaitedMembers()
 			continue
 		}
 		var signers []identity.PublicKey

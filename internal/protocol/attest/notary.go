@@ -84,6 +84,9 @@ func (c *Collector) collectCountersignatures(records []claimedRecord, deadline s
 	}
 	for _, current := range records {
 		current.NotaryError = failure
+		for _, notary := range notaries {
+			current.AwaitedMembers = append(current.AwaitedMembers, notary.Position())
+		}
 	}
 }
 

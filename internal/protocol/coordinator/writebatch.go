@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -83,11 +84,17 @@ func (writes batchedWrites) findIndex(key record.Key) int {
 func (s *Writer) WriteRecords(items []record.Record) []api.WriteOutcome {
 	deadline, writes := s.Runtime.Now().Add(RequestTimeout), newBatchedWrites(items)
 	s.attemptBatch(writes)
+	hasSavedRecord := slices.ContainsFunc(writes, (*batchedWrite).isSaved)
 	distinct, tasks := make([]api.WriteOutcome, len(writes)), sched.NewTaskGroup(s.Runtime, len(writes))
 	for index, write := range writes {
 		if write.isSaved() {
 			distinct[index].Result = api.WriteResult{Key: write.Key, Size: len(write.Data), Replicas: write.replicas}
 			continue
+		}
+		if hasSavedRecord { // A stalled group must not delay the other records' results, or keep their share of the gateway's budget.
+			if distinct[index].Err = s.checkGroupResponds(write); distinct[index].Err != nil {
+				continue
+			}
 		}
 		tasks.Go(func() { distinct[index].Result, distinct[index].Err = s.writeRecord(write.Record, deadline) })
 	}
@@ -97,6 +104,26 @@ func (s *Writer) WriteRecords(items []record.Record) []api.WriteOutcome {
 		outcomes[index] = distinct[writes.findIndex(item.Key)]
 	}
 	return outcomes
+}
+
+// checkGroupResponds returns an error if the attempt of write has failed, and too few members of its group answer pings for a quorum.
+func (s *Writer) checkGroupResponds(write *batchedWrite) error {
+	view := s.Membership.GetLocalState().View
+	if !slices.Equal(write.group, view.Ring.FindGroup(write.Key)) {
+		return nil
+	}
+	failed := attempt{group: write.group}
+	for index, member := range view.GetMembers(write.group) {
+		if slices.Contains(write.replicas, member.Position()) || !s.Client.GetHealth(member).IsStalled {
+			failed.statuses[index] = wire.StatusOK
+		}
+	}
+	responsiveCount := failed.countStatus(wire.StatusOK)
+	if responsiveCount >= quorum.Write {
+		return nil
+	}
+	cause := fmt.Errorf("write record %s: %w: %d of %d required members respond", write.Key, s.classifyFailure(), responsiveCount, quorum.Write)
+	return failed.newQuorumError(cause, wire.StatusOK)
 }
 
 // attemptBatch sends those of writes that would go directly to their groups, unless the uplink is too slow for all of them at once.

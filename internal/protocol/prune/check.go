@@ -113,7 +113,7 @@ func (c *copyCheck) readRecords(readRecord func(record.Key) ([]byte, error)) {
 				if err == nil {
 					read.result.Error = textTimeout // A round replaces it.
 				} else if !read.result.NotFound {
-					read.result.Error = err.Error()
+					read.result.Error, read.result.AwaitedMembers = err.Error(), api.ListAwaitedMembers(err)
 				}
 				results.Push(read)
 				isBusy = errors.Is(err, api.ErrBusy)
@@ -304,12 +304,17 @@ func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 		case wire.StatusNotVoting:
 			result.UnfinishedCount, unfinishedText = result.UnfinishedCount+1, textNotVoting
 		}
+		if current.status != wire.StatusOK && current.status != wire.StatusNotHeld {
+			result.AwaitedMembers = append(result.AwaitedMembers, current.holder.Position())
+		}
 		r.hasSkippedHolder = r.hasSkippedHolder || current.isSkipped
 		if isDisputed = isDisputed || current.hasOtherView; current.isStalled {
 			r.stalledHolders = append(r.stalledHolders, current.holder)
 		}
 	}
-	result.Saved = r.revoked.IsSaved(receiptCount)
+	if result.Saved = r.revoked.IsSaved(receiptCount); result.Saved {
+		result.AwaitedMembers = nil
+	}
 	// A member proves its copy without a receipt only during a change of the group: its take-over is unconfirmed or, before the
 	// release that reports a mismatch there, its view has changed during the read.
 	lacksOnlyReceipts := !result.Saved && r.revoked.IsSaved(len(result.Provers))

@@ -130,7 +130,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	gatewayConfig.Node, gatewayConfig.Network, gatewayConfig.AdminToken = running, running, adminToken
 	gatewayConfig.DataDirectory, gatewayConfig.PruneLogDirectory = absolutePath, directory.GetPath(datadir.PruneLogDirectory)
-	gatewayConfig.ListenAddress = listener.Addr().String()
+	gatewayConfig.ListenAddress, gatewayConfig.DepartureTimeout = listener.Addr().String(), credentials.Network.DepartureTimeout()
 	server := gateway.New(gatewayConfig)
 	logger.Info("node started", "position", credentials.Certificate.Position, "gateway", "http://"+listener.Addr().String(),
 		"addresses", p2p.FormatPeer(transport.Peer{PublicKey: credentials.Certificate.PublicKey, Addresses: link.transport.GetAddresses()}))

@@ -37,7 +37,7 @@ func (g *Gateway) writeBatch(w http.ResponseWriter, r *http.Request) error {
 			result := schema.BatchWriteResult{Key: items[index].Key, Size: len(items[index].Data), Status: http.StatusCreated}
 			if outcome.Err != nil {
 				failure := g.describeBatchError(outcome.Err)
-				result.Status, result.Code, result.Message = failure.Status, failure.Code, failure.Message
+				result.Status, result.Code, result.Message, result.AwaitedMembers = failure.Status, failure.Code, failure.Message, failure.AwaitedMembers
 			}
 			response.Results[index] = result
 		}
@@ -91,7 +91,7 @@ func (g *Gateway) describeBatchError(err error) schema.BatchError {
 	if code != schema.CodeTooLarge {
 		g.metrics.errors.WithLabelValues(string(code)).Inc()
 	}
-	return schema.BatchError{Status: statusByCode[code], Error: schema.Error{Code: code, Message: err.Error()}}
+	return schema.BatchError{Status: statusByCode[code], Error: schema.Error{Code: code, Message: err.Error(), AwaitedMembers: api.ListAwaitedMembers(err)}}
 }
 
 // readBatch serves GET /v1/batch.
@@ -115,7 +115,7 @@ func (g *Gateway) readBatch(w http.ResponseWriter, r *http.Request) error {
 		for index, outcome := range g.node.ReadRecords(keys) {
 			frame := schema.Frame{Key: keys[index], IsError: outcome.Err != nil, Payload: outcome.Data}
 			if frame.IsError {
-				frame.Payload, _ = encodeJSON(g.describeBatchError(outcome.Err)) // A number and two strings always encode.
+				frame.Payload, _ = encodeJSON(g.describeBatchError(outcome.Err)) // A number and strings always encode.
 			}
 			frames[index], byteCount = frame, byteCount+schema.FrameHeaderSize+len(frame.Payload)
 		}

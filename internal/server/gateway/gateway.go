@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/server/denylist"
 	"github.com/fenwick-commons/fenwick/internal/server/tokens"
@@ -64,6 +66,8 @@ type Config struct {
 	DataDirectory string
 	// ListenAddress is the host:port that the listener is bound to. Empty means loopback.
 	ListenAddress string
+	// DepartureTimeout is the network's, from which clients derive how long to retry.
+	DepartureTimeout time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -95,6 +99,7 @@ type Gateway struct {
 	revocationMutex      sync.Mutex // Held while a list of revocations is decoded and applied, which takes several times its body.
 	stallTimeout         time.Duration
 	headRetryTimeout     time.Duration
+	departureTimeout     []string // The value of schema.DepartureTimeoutHeader.
 	metrics              *metrics
 	dashboard            *dashboard
 	routes               *http.ServeMux
@@ -135,6 +140,7 @@ func New(config Config) *Gateway {
 		receiptBudget:        semaphore.NewWeighted(maxReceiptKeyCount),
 		stallTimeout:         defaultStallTimeout,
 		headRetryTimeout:     defaultHeadRetryTimeout,
+		departureTimeout:     []string{fmt.Sprint(int64(math.Ceil(config.DepartureTimeout.Seconds())))},
 		metrics:              newMetrics(config.Node),
 		dashboard:            &dashboard{pruneLogCalls: newDiskCalls(defaultDiskCallTimeout), node: config.Node, pruneLogDirectory: config.PruneLogDirectory},
 		routes:               http.NewServeMux(),
@@ -243,6 +249,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (g *Gateway) routeRequest(w http.ResponseWriter, r *http.Request) {
 	w.Header()["X-Content-Type-Options"] = noSniff
+	w.Header()[schema.DepartureTimeoutHeader] = g.departureTimeout
 	r, err := g.access.authorize(r)
 	if err != nil {
 		discardBody(w, r)

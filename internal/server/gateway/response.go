@@ -121,7 +121,7 @@ func (g *Gateway) writeError(w http.ResponseWriter, r *http.Request, err error) 
 		_ = writePage(w, status, "error", errorPage{http.StatusText(status), adviceByCode[code], message}) // The client has gone.
 		return
 	}
-	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: message}) // Two strings always encode.
+	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: message, AwaitedMembers: api.ListAwaitedMembers(err)}) // Strings always encode.
 }
 
 // writeJSON returns an error only if document cannot be encoded. A failed write means that the client has gone.

@@ -7,6 +7,7 @@ info:
     except for a small check, and for loopback clients of a gateway with trust_local_users. A named token
     may upload, check and get receipts. A named token, or an address that may not write, gets 429 above these rates per second
     (with their bursts): 20,000 keys (40,000) in batches, confirmations and checks, 2,000 receipts (4,096), and 100 CAR files (200).
+    Every response has the header Fenwick-Departure-Timeout, in seconds. Retry a record whose group is unavailable for 1.5 times that.
 paths:
   /v1/records:
     post:
@@ -83,6 +84,7 @@ paths:
                         size: {type: integer}
                         status: {type: integer, description: The status of a single upload.}
                         code: {type: string}
+                        awaited_members: &awaitedMembers {type: array, items: *hex, description: "The members whose answers a record that has failed, or is not shown to be saved, lacks."}
                         error: {type: string}
         default: *error
     get:
@@ -146,6 +148,7 @@ paths:
                         provers: {type: array, items: *hex}
                         saved: {type: boolean, description: The record is as safe as after a 201.}
                         unfinished_count: {type: integer, description: "Holders without a proof that were busy, late, not voting or in another view."}
+                        awaited_members: *awaitedMembers
                         not_found: {type: boolean, description: The record is not stored.}
                         withheld: {type: boolean, description: The record is on the gateway's denylist.}
                         error: {type: string, description: The record could not be read.}
@@ -582,6 +585,7 @@ components:
             properties:
               code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, precondition_failed, range_not_satisfiable, too_large, unsupported_media_type, busy, quota_exceeded, withheld, internal, unavailable, group_full]}
               error: {type: string}
+              awaited_members: *awaitedMembers
   schemas:
     Hex256: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A key or a position.}
     State: {type: string, enum: [joining, active, leaving, departed, revoked]}
@@ -624,6 +628,7 @@ components:
                     signature: {type: string, pattern: "^[0-9a-f]{128}$"}
               notary_error: {type: string, description: "Why the record has signatures but no countersignature. Ask again later for a notarized receipt."}
               error: {type: string, description: Why the record has no signatures.}
+              awaited_members: *awaitedMembers
         certificates: {type: array, items: {type: object, required: [public_key, position, signature]}}
     Member:
       type: object

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/server/node"
+)
+
+func TestStalledGroupDelaysNoOtherRecordOfItsBatch(t *testing.T) {
+	t.Parallel()
+	runSimpleScript(t, func(s *simulation) {
+		s.startRound()
+		s.drawSettings()
+		s.networkFile.Hour, s.tuning = identity.Duration(time.Hour), node.Tuning{}
+		for _, position := range placement.SpreadPositions(guardMemberCount) {
+			s.impair(s.admitMember(position))
+		}
+		s.startFounders()
+		s.checkConvergence()
+		f, blocked := &guardFixture{simulation: s}, s.createRecord()
+		nearest := s.listNearest(blocked.Key, s.members)
+		entry, paused, other := nearest[len(nearest)-1], nearest[:maxDownCount+1], s.createRecord()
+		for slices.Contains(s.listNearest(other.Key, s.members)[:groupSize], paused[0]) {
+			other = s.createRecord()
+		}
+		f.callThrough(entry, f.writeRecord, blocked)
+		var expected []placement.Position
+		for _, m := range paused {
+			defer f.pauseNode(m)()
+			expected = append(expected, m.certificate.Position)
+		}
+		slices.SortFunc(expected, placement.Position.Compare)
+		f.callInProcess(entry, func() {
+			node, keys := entry.run.node, []record.Key{blocked.Key, other.Key}
+			_, err := node.WriteRecord(blocked.Record)
+			f.require(slices.Equal(api.ListAwaitedMembers(err), expected), "the write returned %v, expected to await %v", err, expected)
+
+			startedAt := s.scheduler.Now()
+			outcomes := node.WriteRecords([]record.Record{blocked.Record, other.Record})
+			signed := node.CollectReceipts(keys).Records
+			elapsed := s.scheduler.Now() - startedAt
+			f.require(elapsed < 2*time.Second, "the batch and its receipts took %v, expected under 2s", elapsed)
+			f.require(errors.Is(outcomes[0].Err, api.ErrUnavailable) && outcomes[1].Err == nil && signed[1].Error == "", "the results are %+v and %+v", outcomes, signed)
+			for _, actual := range [][]placement.Position{api.ListAwaitedMembers(outcomes[0].Err), signed[0].AwaitedMembers, node.CheckCopies(keys)[0].AwaitedMembers} {
+				f.require(slices.Equal(actual, expected), "the awaited members are %v, expected %v", actual, expected)
+			}
+		})
+	})
+}
