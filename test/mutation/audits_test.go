@@ -74,7 +74,7 @@ func init() {
 			{"server/notary/recorder.go", "localState.HasMostTables() && ", ""},
 		}},
 		{"one member silences a notary", detectByTest("testing/sim", "TestOneMemberCannotSilenceANotary"), []edit{
-			{"protocol/membership/tablesync.go", "if 2*len(pending) < sourceCount {", "if sourceCount < 0 {"},
+			{"protocol/membership/catchup/tablesync.go", "if 2*len(pending) < sourceCount {", "if sourceCount < 0 {"},
 		}},
 		{"notary logs a retired member", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
 			{"server/notary/recorder.go", "return member.IsPresent() && snapshot", "return false && snapshot"},

@@ -3,10 +3,10 @@ package mutation
 func init() {
 	registerMutations("revocation", []mutation{
 		{"a node with a lease dials no bootstrap peer", detectByTest("testing/sim", "TestRevokedSideWithLeasesDialsItsBootstrapPeer/newcomer"), []edit{
-			{"protocol/membership/probe.go", "p.probeBootstrapPeers()", ""},
+			{"protocol/membership/probe/prober.go", "p.probeBootstrapPeers()", ""},
 		}},
 		{"a revoked node keeps its contact to itself", detectByTest("testing/sim", "TestRevokedSideWithLeasesDialsItsBootstrapPeer/evicted founder"), []edit{
-			{"protocol/membership/handoverview.go", "r.notifyRevokedPeers(members[sourceIndex])", ""},
+			{"protocol/membership/revoked/handover.go", "r.notifyRevokedPeers(members[sourceIndex])", ""},
 		}},
 		{"a new address waits for the periodic save", detectByTest("protocol/membership", "TestNewAddressOfAPeerSurvivesAPowerLoss"), []edit{
 			{"protocol/membership/merge.go", "!slices.Equal(previous.Addresses, member.Addresses)", "false"},

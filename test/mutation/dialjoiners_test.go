@@ -3,7 +3,7 @@ package mutation
 func init() {
 	registerMutations("dialjoiners", []mutation{
 		{"no member dials a waiting joiner", detectByTest("protocol/membership", "TestUndialableMembersDialAWaitingJoiner"), []edit{
-			{"protocol/membership/service.go", "s.runtime.Go(s.runJoinerDials)", ""},
+			{"protocol/membership/probe/prober.go", "p.client.Runtime.Go(func() { p.runJoinerDials(heartbeatInterval) })", ""},
 		}},
 		{"a displaced member does not dial the joiner", detectByTest("protocol/membership", "TestEveryAffectedMemberListsTheJoiner"), []edit{
 			{"protocol/membership/memberview/panel.go", "activeCount <= quorum.PanelSize;", "activeCount < 0;"},

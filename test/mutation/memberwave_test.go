@@ -6,10 +6,10 @@ func init() {
 	lagging, sharedView, earlier := detectBy("TestLaggingNodeReceivesEachChangeOnce"), detectBy("TestPushedArrivalsShareAView"), detectBy("TestEarlierAnswerLeavesASilentSubjectEvictable")
 	silence := detectByTest("rules/lease", "TestSilenceSurvivesOneInterruption")
 	registerMutations("member wave", []mutation{
-		{"exchanges claim no record", lagging, []edit{{directory + "fetchclaims.go", "other == nil || ", "true || "}}},
-		{"an exchange fetches no tombstone", lagging, []edit{{directory + "exchangerun.go", "!r.fetchTombstones(page) || ", ""}}},
+		{"exchanges claim no record", lagging, []edit{{directory + "exchange/fetchclaims.go", "other == nil || ", "true || "}}},
+		{"an exchange fetches no tombstone", lagging, []edit{{directory + "exchange/run.go", "!r.fetchTombstones(page) || ", ""}}},
 		{"a superseded record gets no answer", detectBy("TestRequestForASupersededRecordReturnsItsSuccessor"), []edit{
-			{directory + "directory.go", ", d.table.FindSuccessor(version)", ""},
+			{directory + "tablereader.go", ", d.table.FindSuccessor(version)", ""},
 		}},
 		{"every arrival builds a view", sharedView, []edit{{directory + "publish.go", "; mayWait && ", "; false && "}}},
 		{"a departure waits for the interval", sharedView, []edit{{directory + "merge.go", "(!isNear || isArrival(member, previous))", "true"}}},
@@ -29,7 +29,7 @@ func init() {
 			{directory + "silentsubject.go", "!slices.Contains(view.ListNeighbors(a.position, 1), member) && ", ""},
 		}},
 		{"an activated joiner is not dialed", detectBy("TestUndialableMemberDialsAJoinerThatActivatedDuringItsSilence"), []edit{
-			{directory + "probe.go", "append(waiting, activated...)", "append(waiting, activated[:0]...)"},
+			{directory + "probe/prober.go", "append(waiting, activated...)", "append(waiting, activated[:0]...)"},
 		}},
 	})
 }

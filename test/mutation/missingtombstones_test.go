@@ -7,12 +7,12 @@ func init() {
 	detectBy := func(name string) detector { return detectByTest("protocol/membership", name) }
 	registerMutations("missing tombstones", []mutation{
 		{"the copy of the panel has a timeout", restored, []edit{
-			{"protocol/membership/tablesync.go", "sched.Sleep(r.runtime, r.network.LeaseDuration())", "break"},
+			{"protocol/membership/catchup/tablesync.go", "sched.Sleep(r.client.Runtime, r.client.Network.LeaseDuration())", "break"},
 		}},
 		{"an unconfirmed eviction is ignored", detectByTest("testing/sim", "TestEmptiedMembersWaitForAnUnconfirmedEviction"), []edit{
-			{"protocol/membership/tombstonepull.go", "isAnswered && pull.unconfirmed == nil", "isAnswered"},
+			{"protocol/membership/catchup/tombstonepull.go", "isAnswered && pull.unconfirmed == nil", "isAnswered"},
 		}},
-		{"an emptied member is a source", emptied, []edit{{"protocol/membership/tombstonepull.go", " && !reply.MayLackTombstones", ""}}},
+		{"an emptied member is a source", emptied, []edit{{"protocol/membership/catchup/tombstonepull.go", " && !reply.MayLackTombstones", ""}}},
 		{"a table from before later joins is a source", detectByTest("protocol/membership", "TestMemberThatMissedAJoinIsNoSourceOfTombstones"), []edit{
 			{"protocol/membership/merge.go", "if lifecycle.IsActivation(", "if false && lifecycle.IsActivation("},
 		}},
@@ -36,14 +36,14 @@ func init() {
 			{"protocol/membership/persist.go", "MissedActivations: localState.missedActivations,", ""},
 		}},
 		{"a member with a lost table vouches for its activation", detectBy("TestTableWithTheLaterJoinersIsNoSourceOfTombstones"), []edit{
-			{"protocol/membership/missedactivations.go", " || !reply.HasTableOfActivation && !reply.HasNoTableLoss", ""},
-			{"protocol/membership/missedactivations.go", "return reply.HasTableOfActivation", "return true"},
+			{"protocol/membership/catchup/activations.go", " || !reply.HasTableOfActivation && !reply.HasNoTableLoss", ""},
+			{"protocol/membership/catchup/activations.go", "return reply.HasTableOfActivation", "return true"},
 		}},
 		{"no member vouches for its activation", detectBy("TestPowerLossDuringActivationsLeavesASourceOfTombstones"), []edit{
-			{"protocol/membership/missedactivations.go", "return reply.HasTableOfActivation", "return false"},
+			{"protocol/membership/catchup/activations.go", "return reply.HasTableOfActivation", "return false"},
 		}},
 		{"no member copies every table", detectBy("TestJoinsAfterAnOutageLeaveASourceOfTombstones"), []edit{
-			{"protocol/membership/missedactivations.go", "\t\th.copyEveryTable()\n", ""},
+			{"protocol/membership/catchup/activations.go", "\t\tc.copyEveryTable()\n", ""},
 		}},
 		{"a lost table is not reported", detectBy("TestCopyOfEveryTableDoesNotRepairThreeLosses"), []edit{
 			{"protocol/membership/service.go", " || s.tableState == lifecycle.TableLost", ""},
@@ -73,16 +73,16 @@ func init() {
 			{"protocol/membership/missedactivations.go", ", !localState.hasLostTable", ", true"},
 		}},
 		{"the copy of a missed member omits its tombstones", detectBy("TestCopyOfAMissedMemberHasItsTombstones"), []edit{
-			{"protocol/membership/missedactivations.go", " || !h.tombstones.pullFrom(peer) {\n\t\treturn false", " {\n\t\treturn false"},
+			{"protocol/membership/catchup/activations.go", " || !c.pullFrom(peer) {\n\t\treturn false", " {\n\t\treturn false"},
 		}},
 		{"a copy from before an activation is recorded", detectBy("TestCopyFromBeforeAnActivationIsNotRecorded"), []edit{
 			{"protocol/membership/missedactivations.go", " || known.Incarnation != peer.Incarnation || known.GetStateSequence() != peer.GetStateSequence()", ""},
 		}},
 		{"members vouch before the table is current", detectBy("TestOutdatedTableIsRepairedOnlyOnceItIsCurrent"), []edit{
-			{"protocol/membership/missedactivations.go", " && localState.IsTableCurrent {", " {"},
+			{"protocol/membership/catchup/activations.go", " && status.IsTableCurrent {", " {"},
 		}},
 		{"every table is copied before the own is current", detectBy("TestOutdatedTableIsRepairedOnlyOnceItIsCurrent"), []edit{
-			{"protocol/membership/missedactivations.go", "if !localState.IsTableCurrent {", "if false {"},
+			{"protocol/membership/catchup/activations.go", "if !status.IsTableCurrent {", "if false {"},
 		}},
 		{"a restart ends the wait", emptied, []edit{{"protocol/membership/service.go", "saved.MayLackTombstones || ", ""}}},
 	})

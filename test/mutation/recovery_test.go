@@ -22,19 +22,19 @@ func init() {
 			{"rules/lease/generation.go", " && s.Elapsed >= leaseDuration", ""},
 		}},
 		{"the authority's record counts as an answer", inMembership("TestEvictionOfAFounderIsNoAnswer"), []edit{
-			{"protocol/membership/recovery.go", "!member.IsFounderRecord()", "true"},
+			{"protocol/membership/recovery/progress.go", "!member.IsFounderRecord()", "true"},
 		}},
 		{"a pending revocation counts as an answer", inMembership("TestOnlyAnAcceptedLossReplacesAnAnswer"), []edit{
-			{"protocol/membership/recovery.go", " && !member.IsPendingRevocation()", ""},
+			{"protocol/membership/recovery/progress.go", " && !member.IsPendingRevocation()", ""},
 		}},
 		{"a record of an earlier generation counts as an answer", inMembership("TestOnlyAnAcceptedLossReplacesAnAnswer"), []edit{
-			{"protocol/membership/recovery.go", " && generation.Includes(member.Incarnation)", ""},
+			{"protocol/membership/recovery/progress.go", " && generation.Includes(member.Incarnation)", ""},
 		}},
 		{"every ledger counts as current", detectByTest("testing/sim", "TestRecoveryFromAnOldLedgerWaitsForUnlistedHolders"), []edit{
-			{"protocol/membership/recovery.go", "if snapshot.MayOmitMembers {", "if false {"},
+			{"protocol/membership/recovery/progress.go", "if snapshot.MayOmitMembers {", "if false {"},
 		}},
-		{"snapshots end the wait for unlisted members", detectByTest("protocol/membership", "TestOnlyTheAuthorityEndsTheWaitForUnlistedMembers"), []edit{
-			{"protocol/membership/recovery.go", "if p.unlistedState == stateUnanswered {", "if false {"},
+		{"snapshots end the wait for unlisted members", detectByTest("protocol/membership/recovery", "TestOnlyTheAuthorityEndsTheWaitForUnlistedMembers"), []edit{
+			{"protocol/membership/recovery/progress.go", "if p.unlistedState == stateUnanswered {", "if false {"},
 		}},
 		{"a member that has started is declared lost", detectByTest("cli/authority", "TestSilentLossDeclaresOnlySilentMembersOfTheCurrentGeneration"), []edit{
 			{"cli/authority/silentloss.go", "isInTable[member.Position] = true", "isInTable[member.Position] = false"},
@@ -43,22 +43,22 @@ func init() {
 			{"core/identity/silentloss.go", " || statement.Sequence != uint64(header.Generation)", ""},
 		}},
 		{"a declared loss leaves a former holder", detectByTest("testing/sim", "TestSilentLossEndsTheWaitAndExcludesNobody"), []edit{
-			{"protocol/membership/directory.go", ", known == nil && d.recovery.isDeclaredLost(tenure)", ""},
+			{"protocol/membership/directory.go", ", known == nil && d.recovery.IsDeclaredLost(tenure)", ""},
 		}},
 		{"only the time orders a voiding", detectByTest("cli/authority", "TestUninformedAuthorityUndoesNoVoiding"), []edit{
 			{"core/identity/void.go", "rankAdmittedBy | uint64(issuedAt)", "uint64(issuedAt)"},
 		}},
 		{"a starting node dials no departed member", detectByTest("testing/sim", "TestEarlierGenerationDialsMembersThatHaveLeft"), []edit{
-			{"protocol/membership/probe.go", "for p.probeAbsentAtStart(); ; {", "for {"},
+			{"protocol/membership/probe/prober.go", "for p.probeAbsentAtStart(); ; {", "for {"},
 		}},
 		{"a recovery misses retired first records", detectByTest("testing/sim", "TestRecoveryFindsMembersThatJoinedAfterASnapshot"), []edit{
 			{"rules/lifecycle/table.go", "return !hasHeldLease &&", "return false && !hasHeldLease &&"},
 		}},
-		{"a revocation answers for every position of its key", inMembership("TestAnswerCoversEveryPositionOfItsKey"), []edit{
-			{"protocol/membership/recovery.go", "member.State != identity.StateRevoked && slices", "slices"},
+		{"a revocation answers for every position of its key", detectByTest("protocol/membership/recovery", "TestAnswerCoversEveryPositionOfItsKey"), []edit{
+			{"protocol/membership/recovery/progress.go", "member.State != identity.StateRevoked && slices", "slices"},
 		}},
 		{"nobody dials an unanswered member", detectByTest("testing/sim", "TestRecoveryReachesMembersThatStartWithOldTables"), []edit{
-			{"protocol/membership/answerpoll.go", "p.runtime.Go(poll.runProbes)", ""},
+			{"protocol/membership/recovery/answerpoll.go", "client.Runtime.Go(func() { poll.runProbes(probeInterval) })", ""},
 		}},
 		{"any process relies on a snapshot", inMembership("TestOldSnapshotStartsNoNetwork"), []edit{
 			{"rules/lifecycle/snapshot.go", "return TableLost", "return TableEstablished"},

@@ -17,7 +17,7 @@ func init() {
 		}},
 		{"a late tombstone is retired", byModel, []edit{{plan, "flags[hashTenure(tombstone.Tenure)] = 0", ""}}},
 		{"an omitted tenure is confirmed", byMembership("TestOmittedTenureIsNotConfirmed"), []edit{
-			{"protocol/membership/exchange.go", "!e.publisher.GetLocalState().GetSnapshot().Omits(", "true || !e.publisher.GetLocalState().GetSnapshot().Omits("},
+			{"protocol/membership/pushhandler.go", "!h.publisher.GetLocalState().GetSnapshot().Omits(", "true || !h.publisher.GetLocalState().GetSnapshot().Omits("},
 		}},
 		{"an earlier comparison counts", byMembership("TestMarkerNeedsAComparisonAfterTheSnapshot"), []edit{
 			{"protocol/membership/publish.go", " || view.GetSnapshot().Marker != b.publisher.GetLocalState().GetSnapshot().Marker", ""},
@@ -90,7 +90,7 @@ func init() {
 			{"rules/retirement/statements.go", " || accepted.Marker != marker", ""},
 		}},
 		{"retired members become unanswered", byMembership("TestMemberThatAnsweredARecoveryStaysAnsweredOnceRetired"), []edit{
-			{"protocol/membership/directory.go", "d.recovery.finish()", ""},
+			{"protocol/membership/directory.go", "d.recovery.Finish()", ""},
 		}},
 		{"a snapshot needs fewer checkpoints", detectByTest("testing/sim", "TestSnapshotWaitsForCheckpoints"), []edit{
 			{"server/snapshotter/coverage.go", "coveringCount < quorum.Intersecting", "coveringCount < quorum.Intersecting-1"},

@@ -66,10 +66,10 @@ func init() {
 			{"cli/authority/revoke.go", "a.checkRemainingMembers(revocations)", "nil"},
 		}},
 		{"revoked key stores without a limit", detectByTest("testing/sim", "TestRevokedKeyStoresOnlyItsAllowance"), []edit{
-			{"protocol/membership/allowance.go", "usedBytes > limit", "false"},
+			{"protocol/membership/revoked/allowance.go", "usedBytes > limit", "false"},
 		}},
 		{"restart renews the allowance", detectByTest("testing/sim", "TestRestartRenewsNoAllowance"), []edit{
-			{"protocol/membership/allowance.go", "a.saved = state.AllowanceCharges", "_ = state"},
+			{"protocol/membership/revoked/allowance.go", "a.saved = state.AllowanceCharges", "_ = state"},
 		}},
 		{"member strips its ring prefixes", detectByTest("protocol/membership", "TestRecordWithoutItsRingPrefixesIsRejected"), []edit{
 			{"protocol/membership/merge.go", "err = m.network.CheckRingCount(member.Certificate)", ""},

@@ -21,13 +21,13 @@ func init() {
 			{"cli/authority/revoke.go", "delivered[revocation.Position()] != revocation.Signature", "signature, isListed := delivered[revocation.Position()]; isListed && signature != revocation.Signature"},
 		}},
 		{"an evicted gateway exchanges its table once", detectByTest("testing/sim", "TestSyncMembersFindsAMissedLeave"), []edit{
-			{"protocol/membership/panelsync.go", "current.Incarnation != self.Incarnation", "self == nil"},
+			{"protocol/membership/exchange/panelsync.go", "current.Incarnation != self.Incarnation", "self == nil"},
 		}},
 		{"the gateway exchanges no table", detectByTest("testing/sim", "TestSyncMembersFindsAMissedLeave"), []edit{
-			{"protocol/membership/panelsync.go", "exchange(member)", "member != nil"},
+			{"protocol/membership/exchange/panelsync.go", "exchange(member)", "member != nil"},
 		}},
 		{"the gateway ignores disputed evictions", detectByTest("protocol/membership", "TestSyncMembersWaitsForDisputedEvictions"), []edit{
-			{"protocol/membership/exchangerun.go", "r.isPendingEviction(member)", "false"},
+			{"protocol/membership/exchange/run.go", "r.isPendingEviction(member)", "false"},
 		}},
 		{"earlier revocations are not sent", detectByTest("cli/authority", "TestUndeliveredRevocationsAreListedAndChecked"), []edit{
 			{"cli/authority/revoke.go", "delivered[revocation.Position()] != revocation.Signature", "false"},

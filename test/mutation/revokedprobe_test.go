@@ -3,10 +3,10 @@ package mutation
 func init() {
 	registerMutations("revoked probe", []mutation{
 		{"nobody dials a revoked member", detectByTest("testing/sim", "TestHandOverFollowsMembershipChanges/full turnover"), []edit{
-			{"protocol/membership/probe.go", "p.probeRevoked()", ""},
+			{"protocol/membership/probe/prober.go", "p.probeRevoked()", ""},
 		}},
 		{"newcomers lack the addresses of revoked members", detectByTest("testing/sim", "TestHandOverFollowsMembershipChanges/full turnover"), []edit{
-			{"protocol/membership/revokedprobe.go", "p.fetchRevokedRecords()", ""},
+			{"protocol/membership/probe/revoked.go", "p.fetchRevokedRecords()", ""},
 		}},
 		{"redundant records use the allowance up", detectByTest("testing/sim", "TestAllowanceGoesToLastCopiesFirst"), []edit{
 			{"protocol/replication/handover/handover.go", "s.handOverLastCopies(view, progress) && ", ""},

@@ -1,10 +1,13 @@
 package membership
 
 import (
-	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/catchup"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/probe"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 )
 
@@ -14,7 +17,6 @@ func assembleService(config Config) *Service {
 	var (
 		directory     = new(memberDirectory)
 		publisher     = new(localStatePublisher)
-		gossip        = new(gossiper)
 		ledgers       = new(ledgerUpdater)
 		views         = new(viewBuilder)
 		merger        = new(recordMerger)
@@ -22,10 +24,6 @@ func assembleService(config Config) *Service {
 		leases        = new(leaseHolder)
 		grants        = new(leaseGrantor)
 		heartbeats    = new(heartbeater)
-		exchanger     = new(tableExchanger)
-		tombstones    = new(tombstonePuller)
-		prober        = new(memberProber)
-		revoker       = new(revocationHandler)
 		collector     = new(evictionCollector)
 		voter         = new(evictionVoter)
 		disputes      = new(disputeResolver)
@@ -39,20 +37,26 @@ func assembleService(config Config) *Service {
 		reporter      = new(statusReporter)
 	)
 	node, runtime := newNodeContext(config), config.Runtime
-	state, snapshots, confirmation := newStateStore(config, persister), &snapshotStore{file: newStateFile(config, "snapshot")}, new(confirmationState)
-	fetcher := &snapshotFetcher{
-		runtime: runtime, client: config.Client, logger: config.Logger, authority: config.Network.Authority,
-		getGeneration: directory.getGeneration, applySnapshot: generations.ApplySnapshot,
-	}
+	state, snapshots, confirmation := newStateStore(config, persister), recovery.NewSnapshotStore(newStateFile(config, "snapshot")), new(confirmationState)
 	copier := &removalCountCopier{nodeContext: node, directory: directory, publisher: publisher, views: views, grants: grants}
+	peerNode := &peerJobNode{
+		nodeContext: node, localStatePublisher: publisher, state: state, confirmation: confirmation, views: views, merger: merger,
+		leases: leases, grants: grants, disputes: disputes, heartbeats: heartbeats,
+	}
+	progress := &catchUpProgress{nodeContext: node, directory: directory, publisher: publisher, views: views, retirer: retirements, copier: copier}
+	spreader := gossip.NewSpreader(node.client, peerNode)
+	exchanger := exchange.NewExchanger(node.client, directory, peerNode, spreader)
+	catchUp := catchup.NewCopier(node.client, exchanger, directory, peerNode, progress, node.features,
+		catchup.RetryPolicy{Backoff: newRetryBackoff(config.Network), PollInterval: getHeartbeatInterval(config.Network)})
+	handOver := revoked.NewHandOver(node.client, exchanger, directory, peerNode, config.Key)
+	pushes := &pushHandler{
+		nodeContext: node, state: state, directory: directory, publisher: publisher, views: views, merger: merger, sealer: sealer,
+		exchanger: exchanger, handOver: handOver,
+	}
 	*directory = memberDirectory{nodeContext: node, state: state, table: membertable.New(0), isFounder: indexFounders(config.Network)}
 	*publisher = localStatePublisher{
 		nodeContext: node, state: state,
 		heartbeatSignal: runtime.NewSignal(), coverageSignal: runtime.NewSignal(),
-	}
-	*gossip = gossiper{
-		nodeContext: node, publisher: publisher, confirmation: confirmation,
-		signal: runtime.NewSignal(), delayedSignal: runtime.NewSignal(),
 	}
 	*ledgers = ledgerUpdater{
 		nodeContext: node, directory: directory, publisher: publisher,
@@ -63,12 +67,12 @@ func assembleService(config Config) *Service {
 		viewSignal: runtime.NewSignal(),
 	}
 	*merger = recordMerger{
-		nodeContext: node, state: state, confirmation: confirmation, directory: directory, publisher: publisher, gossip: gossip,
+		nodeContext: node, state: state, confirmation: confirmation, directory: directory, publisher: publisher, gossip: spreader,
 		views: views, own: own, leases: leases, grants: grants, voter: voter, disputes: disputes, generations: generations,
 		retirer: retirements,
 	}
 	*own = ownRecordWriter{
-		nodeContext: node, state: state, directory: directory, publisher: publisher, gossip: gossip, views: views, merger: merger,
+		nodeContext: node, state: state, directory: directory, publisher: publisher, gossip: spreader, views: views, merger: merger,
 		leases:    leases,
 		addresses: config.Addresses,
 	}
@@ -83,30 +87,8 @@ func assembleService(config Config) *Service {
 	}
 	*heartbeats = heartbeater{
 		nodeContext: node, directory: directory, publisher: publisher, ledgers: ledgers, views: views, merger: merger, own: own,
-		leases: leases, grants: grants, exchanger: exchanger, tombstones: tombstones, collector: collector, sealer: sealer,
+		leases: leases, grants: grants, exchanger: exchanger, catchUp: catchUp, progress: progress, collector: collector, sealer: sealer,
 		retirer: retirements, copier: copier,
-		tableSync: &tableSynchronizer{
-			nodeContext: node, directory: directory, publisher: publisher, views: views, exchanger: exchanger, tombstones: tombstones, retirer: retirements,
-			copier: copier,
-		},
-	}
-	*exchanger = tableExchanger{
-		nodeContext: node, state: state, directory: directory, publisher: publisher, gossip: gossip, views: views, merger: merger,
-		revoker: revoker, sealer: sealer,
-		downloadMutex: sched.NewMutex(runtime), exchanges: map[identity.PublicKey][]*exchangeWaiter{},
-		claims: fetchClaims{runtime: runtime, byVersion: map[wire.Version]*fetchClaim{}},
-	}
-	*tombstones = tombstonePuller{
-		nodeContext: node, directory: directory, publisher: publisher, views: views, merger: merger, disputes: disputes,
-		pullMutex: sched.NewMutex(runtime),
-	}
-	*prober = memberProber{
-		nodeContext: node, state: state, directory: directory, publisher: publisher, leases: leases, grants: grants,
-		exchanger: exchanger,
-	}
-	*revoker = revocationHandler{
-		nodeContext: node, state: state, directory: directory, publisher: publisher, views: views, merger: merger,
-		exchanger: exchanger,
 	}
 	*collector = evictionCollector{
 		nodeContext: node, publisher: publisher, merger: merger, leases: leases, grants: grants, voter: voter, disputes: disputes,
@@ -128,9 +110,9 @@ func assembleService(config Config) *Service {
 		nodeContext: node, state: state, snapshots: snapshots, confirmation: confirmation, directory: directory, publisher: publisher,
 		ledgers: ledgers, views: views, own: own, leases: leases, grants: grants, voter: voter, disputes: disputes, answers: answers,
 		retirer: retirements, sealer: sealer,
-		snapshotFetcher: fetcher,
+		snapshotFetcher: recovery.NewSnapshotFetcher(node.client, directory.GetGeneration, generations.ApplySnapshot),
 	}
-	*answers = answerPoller{nodeContext: node, directory: directory, publisher: publisher, views: views, merger: merger}
+	*answers = answerPoller{nodeContext: node, directory: directory, localStatePublisher: publisher, views: views, merger: merger}
 	*retirements = retirer{
 		nodeContext: node, state: state, directory: directory, publisher: publisher, views: views, merger: merger, own: own,
 		signal: runtime.NewSignal(),
@@ -149,8 +131,9 @@ func assembleService(config Config) *Service {
 		heartbeats: heartbeats, activator: activation, confirmer: confirmations,
 	}
 	return &Service{
-		nodeContext: node, memberDirectory: directory, localStatePublisher: publisher, gossiper: gossip, ledgerUpdater: ledgers,
-		recordMerger: merger, ownRecordWriter: own, tableExchanger: exchanger, memberProber: prober, revocationHandler: revoker,
+		nodeContext: node, memberDirectory: directory, localStatePublisher: publisher, Spreader: spreader, ledgerUpdater: ledgers,
+		recordMerger: merger, ownRecordWriter: own, Exchanger: exchanger, Prober: probe.NewProber(node.client, exchanger, directory, peerNode),
+		HandOver: handOver, pushes: pushes,
 		evictionVoter: voter, activator: activation, generationSwitcher: generations, statePersister: persister,
 		statusReporter: reporter, state: state, snapshots: snapshots, confirmation: confirmation, views: views, leases: leases,
 		grants: grants, heartbeats: heartbeats, collector: collector, disputes: disputes, confirmer: confirmations, answers: answers,

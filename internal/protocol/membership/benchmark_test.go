@@ -99,7 +99,7 @@ func BenchmarkWideTable(b *testing.B) {
 
 	heartbeat := &wire.Heartbeat{Sender: *fakemember.NewUnsigned(1, 1)}
 	service.grants.grantor.Grantees = []lease.Grantee{{Position: heartbeat.Sender.Position()}}
-	comparison := &wire.CompareMembers{Digests: service.getDigests()}
+	comparison := &wire.CompareMembers{Digests: service.GetDigests()}
 	for bucket := range 5 { // Half a second of records is in flight.
 		comparison.Digests[bucket]++
 	}
@@ -124,7 +124,7 @@ func BenchmarkWideTable(b *testing.B) {
 		}},
 		{"exchange", func() error {
 			service.handleCompareMembers(comparison)
-			service.handleGossip(heartbeat.Sender.Certificate.PublicKey, &wire.Gossip{Requested: requested})
+			service.pushes.handleGossip(heartbeat.Sender.Certificate.PublicKey, &wire.Gossip{Requested: requested})
 			return nil
 		}},
 		{"list", func() error { service.ListMembers(); return nil }},

@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
@@ -201,7 +202,7 @@ func (c *confirmer) listAffected() []*identity.Member {
 func (c *confirmer) addConfirmation(round *confirmationRound, message rpc.Reply) {
 	reply, _ := rpc.Decode[wire.Gossip](message)
 	// A later step of this node may have overtaken the request. Any other newer record, such as an eviction, confirms nothing.
-	if reply == nil || !reply.Unconfirmed.IsValid() || len(reply.Members) > gossipPageSize || slices.ContainsFunc(reply.Members, func(newer identity.Member) bool {
+	if reply == nil || !reply.Unconfirmed.IsValid() || len(reply.Members) > memberrpc.PageSize || slices.ContainsFunc(reply.Members, func(newer identity.Member) bool {
 		return newer.Position() == c.position && (newer.Incarnation != round.localState.Self.Incarnation || !newer.IsPresent())
 	}) {
 		return

@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
@@ -48,7 +49,7 @@ func (c *contactHistory) addReply(reply rpc.Reply, now sched.Instant) {
 // statusReporter describes the node and its alarms to operators and to the authority.
 type statusReporter struct {
 	*nodeContext
-	snapshots  *snapshotStore
+	snapshots  *recovery.SnapshotStore
 	directory  *memberDirectory
 	publisher  *localStatePublisher
 	merger     *recordMerger
@@ -156,7 +157,7 @@ func (r *statusReporter) DescribeVersionConflict() string {
 func (r *statusReporter) DescribeProcess() wire.ProcessReport {
 	return wire.ProcessReport{
 		Position: r.position, ProcessID: r.processID, HasLease: r.publisher.hasLease(),
-		MayFound: !r.own.HasLeft() && !r.isUnfit(), SnapshotHeader: r.snapshots.encodeHeader(), WaitsForUnlisted: true,
+		MayFound: !r.own.HasLeft() && !r.isUnfit(), SnapshotHeader: r.snapshots.EncodeHeader(), WaitsForUnlisted: true,
 	}
 }
 

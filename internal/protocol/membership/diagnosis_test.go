@@ -93,7 +93,7 @@ func TestEachCauseOfAMissingLeaseIsNamed(t *testing.T) {
 	n.startMember(first + 1)
 	n.isolate(0)
 	n.isolate(1, 2)
-	n.services[3].client = rpc.NewClient(n.processes[3], incompatibleTransport{n.links.Attach(n.processes[3], n.keys[3], "")}, n.keys[3])
+	n.services[3].client.Client = rpc.NewClient(n.processes[3], incompatibleTransport{n.links.Attach(n.processes[3], n.keys[3], "")}, n.keys[3])
 	n.scheduler.RunFor(9 * time.Second)
 	n.expectMissingLease(0, "none of its contacts")
 	n.expectMissingLease(1, "too few members of its panel")

@@ -1,17 +1,16 @@
 package membership
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
@@ -29,7 +28,7 @@ type memberDirectory struct {
 	tableState lifecycle.TableState
 	// isFounder and recovery belong to the generation of table.
 	isFounder map[placement.Position]bool
-	recovery  recoveryProgress
+	recovery  recovery.Progress
 	// firstTableSaved is not nil while the next lease waits for the save of a table that has just been established.
 	firstTableSaved sched.Signal
 }
@@ -42,7 +41,8 @@ func indexFounders(network *identity.Network) map[placement.Position]bool {
 	return isFounder
 }
 
-func (d *memberDirectory) listRevocations(publicKey identity.PublicKey) []*identity.Member {
+// ListRevocations returns the revocations of the certificates of publicKey.
+func (d *memberDirectory) ListRevocations(publicKey identity.PublicKey) []*identity.Member {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.table.ListRevocations(publicKey)
@@ -50,7 +50,7 @@ func (d *memberDirectory) listRevocations(publicKey identity.PublicKey) []*ident
 
 // IsKeyStolen reports whether the authority has revoked a certificate of publicKey as stolen.
 func (d *memberDirectory) IsKeyStolen(publicKey identity.PublicKey) bool {
-	return slices.ContainsFunc(d.listRevocations(publicKey), func(member *identity.Member) bool { return member.GetRevocationKind().IsStolen() })
+	return slices.ContainsFunc(d.ListRevocations(publicKey), func(member *identity.Member) bool { return member.GetRevocationKind().IsStolen() })
 }
 
 // GetRecordAge returns the wall time since this node stored its record of the member at position, or zero if it has none.
@@ -61,32 +61,6 @@ func (d *memberDirectory) GetRecordAge(position placement.Position) time.Duratio
 		return max(d.runtime.WallTime().Sub(known.StoredAt), 0)
 	}
 	return 0
-}
-
-func (d *memberDirectory) listEntries(buckets []uint8) []*membertable.Entry {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.table.ListEntries(buckets)
-}
-
-func (d *memberDirectory) getDigests() [wire.BucketCount]wire.Version {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.table.Digests
-}
-
-func (d *memberDirectory) computeTableDigest() wire.Version {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.table.ComputeDigest()
-}
-
-// handleCompareMembers answers wire.MethodCompareMembers.
-func (d *memberDirectory) handleCompareMembers(request *wire.CompareMembers) transport.Message {
-	d.mutex.RLock()
-	reply := d.table.CompareMembers(request)
-	d.mutex.RUnlock()
-	return wire.Encode(wire.StatusOK, &reply)
 }
 
 func (d *memberDirectory) getTableState() lifecycle.TableState {
@@ -130,7 +104,8 @@ func (d *memberDirectory) awaitFirstTable(round *lease.Round) {
 	}
 }
 
-func (d *memberDirectory) getGeneration() identity.Generation {
+// GetGeneration returns that of the table.
+func (d *memberDirectory) GetGeneration() identity.Generation {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.table.Generation
@@ -139,14 +114,14 @@ func (d *memberDirectory) getGeneration() identity.Generation {
 // setSnapshot derives what the node needs of snapshot, which is that of the table's generation. The caller holds mutex.
 func (d *memberDirectory) setSnapshot(snapshot *identity.Snapshot) {
 	hasAnswered := func(position placement.Position) bool {
-		return isAnswer(d.table.FindMember(position), snapshot.Generation) || isAnswer(d.table.RevokedRecords[position], snapshot.Generation)
+		return recovery.IsAnswer(d.table.FindMember(position), snapshot.Generation) || recovery.IsAnswer(d.table.RevokedRecords[position], snapshot.Generation)
 	}
-	d.recovery, d.isFounder = newRecoveryProgress(snapshot, d.runtime.Now(), hasAnswered), map[placement.Position]bool{}
+	d.recovery, d.isFounder = recovery.NewProgress(snapshot, d.runtime.Now(), hasAnswered), map[placement.Position]bool{}
 	for _, position := range slices.Concat(snapshot.SharedKeys...) {
-		d.recovery.addMember(d.table.FindMember(position))
-		d.recovery.addMember(d.table.RevokedRecords[position])
+		d.recovery.AddMember(d.table.FindMember(position))
+		d.recovery.AddMember(d.table.RevokedRecords[position])
 	}
-	d.recovery.applyLosses(d.features.GetSet())
+	d.recovery.ApplyLosses(d.features.GetSet())
 	for index := range snapshot.Founders {
 		d.isFounder[snapshot.Founders[index].Record.Position()] = true
 	}
@@ -161,7 +136,7 @@ func (d *memberDirectory) FindPresence(tenure voting.Tenure, keys record.Range) 
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	switch known := d.table.FindEntry(tenure.Position); {
-	case d.table.IsLossAccepted(tenure, keys), known == nil && d.recovery.isDeclaredLost(tenure):
+	case d.table.IsLossAccepted(tenure, keys), known == nil && d.recovery.IsDeclaredLost(tenure):
 		return voting.PresenceGone
 	case known == nil:
 	case known.Member.IsPresent():
@@ -192,7 +167,7 @@ func (d *memberDirectory) HasEstablishedTable() bool {
 // unless every listed member had answered. The caller holds mutex.
 func (d *memberDirectory) finishRecovery() {
 	if d.table.Retirement.Mark.Marker.IsMarker() {
-		d.recovery.finish()
+		d.recovery.Finish()
 	}
 }
 
@@ -255,13 +230,6 @@ func (d *memberDirectory) HasIncarnation(position placement.Position, incarnatio
 	return known != nil && known.Incarnation >= incarnation || d.table.IsForgotten(voting.Tenure{Position: position, Incarnation: incarnation})
 }
 
-// findByVersion returns the record or the tombstone with version, or one that has recently superseded it, or nil.
-func (d *memberDirectory) findByVersion(version wire.Version) *identity.Member {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return cmp.Or(d.table.FindVersion(version), d.table.FindRevokedRecord(version), d.table.FindSuccessor(version))
-}
-
 // ListMembers returns the records in ascending order of position. It omits the retired tombstones that await their removal,
 // because the placeholder of retirer.confirmRemovals would pass for an eviction, although its member may have left.
 func (d *memberDirectory) ListMembers() []*identity.Member {
@@ -279,17 +247,4 @@ func (d *memberDirectory) computeFullDigest() wire.Version {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.table.ComputeFullDigest()
-}
-
-func (d *memberDirectory) getTombstoneDigest() wire.Version {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.table.GetTombstoneDigest()
-}
-
-// handleCompareTombstones answers wire.MethodCompareTombstones.
-func (d *memberDirectory) handleCompareTombstones(request *wire.CompareTombstones, hasSupport bool) transport.Message {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.table.HandleCompareTombstones(request, hasSupport)
 }

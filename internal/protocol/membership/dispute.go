@@ -50,17 +50,12 @@ func (r *disputeResolver) disputeEviction(evicted, reporter *identity.Member) {
 		return
 	}
 	queue := &r.queue
-	queue.evicted, queue.reporters = replaceMember(queue.evicted, evicted), replaceMember(queue.reporters, reporter)
+	queue.evicted, queue.reporters = memberview.ReplaceMember(queue.evicted, evicted), memberview.ReplaceMember(queue.reporters, reporter)
 	queue.reporters = queue.reporters[max(len(queue.reporters)-quorum.Intersecting, 0):]
 	if !queue.isPolling {
 		queue.isPolling = true
 		r.runtime.Go(r.pollDisputes)
 	}
-}
-
-// replaceMember appends latest to members, in place of any record with its position.
-func replaceMember(members []*identity.Member, latest *identity.Member) []*identity.Member {
-	return append(slices.DeleteFunc(members, func(member *identity.Member) bool { return member.Position() == latest.Position() }), latest)
 }
 
 // takeDisputes returns the next page of evictions, the latest reporters, and the members to ask. An empty page ends the polling.
@@ -72,7 +67,7 @@ func (r *disputeResolver) takeDisputes() (evicted, reporters, peers []*identity.
 	queue.evicted, queue.isPolling = queue.evicted[len(evicted):], len(evicted) > 0
 	peers = slices.Clone(queue.reporters)
 	for _, member := range r.publisher.GetLocalState().ListPanel(r.position) {
-		peers = replaceMember(peers, member)
+		peers = memberview.ReplaceMember(peers, member)
 	}
 	return evicted, slices.Clone(queue.reporters), peers
 }
@@ -139,7 +134,7 @@ func (r *disputeResolver) pollAgreement(peers, evicted []*identity.Member) (tall
 	}
 	tallies, fanout := make([]lease.DisputeTally, len(evicted)), r.client.NewFanout(transport.ClassControl, controlTimeout)
 	agreeing, silentCount := make([][]placement.Position, len(evicted)), len(peers)
-	r.sendToAll(fanout, peers, wire.Encode(wire.MethodCompareTombstones, &request))
+	r.client.SendToAll(fanout, peers, wire.Encode(wire.MethodCompareTombstones, &request))
 	for message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		reply, _ := rpc.Decode[wire.CompareTombstonesReply](message)
 		if reply == nil || len(reply.Versions) != len(evicted) {

@@ -7,10 +7,12 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
-const laggedRecordCount = 5 * maxUnrequestedCount
+const laggedRecordCount = 5 * exchange.MaxUnrequestedCount
 
 // laggingNetwork has 8 members, of which member 0 has missed one change of each of laggedRecordCount further members.
 type laggingNetwork struct {
@@ -93,11 +95,11 @@ func TestExchangeFetchesWhatASilentPeerWasAskedFor(t *testing.T) {
 	n.scheduler.RunFor(20 * time.Millisecond)
 	isComplete := false
 	n.processes[0].Go(func() {
-		isComplete = n.services[0].exchangeTables(n.services[2].GetLocalState().Self)
+		isComplete = n.services[0].ExchangeTables(n.services[2].GetLocalState().Self)
 		n.expectEachRecordOnce()
 	})
-	if n.scheduler.RunFor(2 * offerTimeout); !isComplete {
-		t.Errorf("the second exchange is incomplete after %v", 2*offerTimeout)
+	if n.scheduler.RunFor(2 * gossip.OfferTimeout); !isComplete {
+		t.Errorf("the second exchange is incomplete after %v", 2*gossip.OfferTimeout)
 	}
 }
 

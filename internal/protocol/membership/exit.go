@@ -73,7 +73,7 @@ func (v *evictionVoter) ReserveStepBack() bool {
 	}
 	panel, fanout := view.ListPanel(v.position), v.client.NewFanout(transport.ClassControl, controlTimeout)
 	tally := lease.ExitTally{PanelSize: len(panel)}
-	v.sendToAll(fanout, panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{}))
+	v.client.SendToAll(fanout, panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{}))
 	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		switch reply.GetStatus() {
 		case wire.StatusOK:
@@ -83,7 +83,7 @@ func (v *evictionVoter) ReserveStepBack() bool {
 		}
 	}
 	if !tally.IsQuorum() {
-		v.sendToAll(v.client.NewFanout(transport.ClassControl, controlTimeout), panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{IsCanceled: true}))
+		v.client.SendToAll(v.client.NewFanout(transport.ClassControl, controlTimeout), panel, wire.Encode(wire.MethodReserveExit, &wire.ReserveExit{IsCanceled: true}))
 	}
 	return tally.IsQuorum()
 }

@@ -11,7 +11,7 @@ import (
 // recoverTable adds the table of peer, which reply shows to be established, to a lost one, and reports whether that is recovered now.
 func (h *heartbeater) recoverTable(peer *identity.Member, reply *wire.HeartbeatReply) bool {
 	isLeased := reply.Leased
-	if generation := h.directory.getGeneration(); generation != h.sourceGeneration {
+	if generation := h.directory.GetGeneration(); generation != h.sourceGeneration {
 		h.tableSources, h.sourceGeneration = nil, generation
 	}
 	if !h.sourceGeneration.Includes(reply.Incarnation) {
@@ -22,7 +22,7 @@ func (h *heartbeater) recoverTable(peer *identity.Member, reply *wire.HeartbeatR
 	if isSource && !isLeased && lifecycle.IsTableRecovered(false, len(h.tableSources), len(h.publisher.GetLocalState().ListPanel(h.position))) {
 		h.tableSources, isSource = nil, false
 	}
-	if isSource && !isLeased || !h.exchanger.exchangeTables(peer) {
+	if isSource && !isLeased || !h.exchanger.ExchangeTables(peer) {
 		return false
 	}
 	// A table has no trace of the retired members except its marker, which the node derives from the statements.

@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -21,7 +22,7 @@ var errLaterGeneration = errors.New("member record is of a later generation")
 type generationSwitcher struct {
 	*nodeContext
 	state        *stateStore
-	snapshots    *snapshotStore
+	snapshots    *recovery.SnapshotStore
 	confirmation *confirmationState
 	directory    *memberDirectory
 	publisher    *localStatePublisher
@@ -36,7 +37,7 @@ type generationSwitcher struct {
 	retirer      *retirer
 	sealer       *Sealer
 
-	snapshotFetcher *snapshotFetcher
+	snapshotFetcher *recovery.SnapshotFetcher
 }
 
 // ApplySnapshot moves the node to the generation of content, which is an encoded identity.Snapshot. Its peers then fetch that from it.
@@ -48,14 +49,14 @@ func (g *generationSwitcher) ApplySnapshot(content []byte) error {
 	}
 	g.state.mutex.Lock()
 	defer g.state.mutex.Unlock()
-	if saved := g.snapshots.header.Load(); saved != nil && *saved == snapshot.SnapshotHeader {
+	if g.snapshots.Has(snapshot.SnapshotHeader) {
 		return nil
 	}
-	if current := g.directory.getGeneration(); snapshot.Generation <= current {
+	if current := g.directory.GetGeneration(); snapshot.Generation <= current {
 		return fmt.Errorf("snapshot has generation %d, expected one above the node's %d", snapshot.Generation, current)
 	}
 	// The node's first record in the generation promises that no restart returns it to an earlier one.
-	if err := g.snapshots.save(snapshot.SnapshotHeader, content); err != nil {
+	if err := g.snapshots.Save(snapshot.SnapshotHeader, content); err != nil {
 		return fmt.Errorf("save the snapshot of generation %d: %w", snapshot.Generation, err)
 	}
 	g.enterGeneration(snapshot)
@@ -130,7 +131,7 @@ func (g *generationSwitcher) noteLaterGeneration(member, replier *identity.Membe
 		replier = member
 	}
 	if !g.directory.hasRevokedKey(replier) {
-		g.snapshotFetcher.addSource(replier)
+		g.snapshotFetcher.AddSource(replier)
 	}
 	return fmt.Errorf("%w: position %s, incarnation %d", errLaterGeneration, member.Position(), member.Incarnation)
 }

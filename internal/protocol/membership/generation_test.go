@@ -51,7 +51,7 @@ func (n *testNetwork) recoverAll(generation identity.Generation) {
 func (n *testNetwork) expectGeneration(moment string, first, end int, expected identity.Generation) {
 	n.Helper()
 	for index := first; index < end; index++ {
-		if actual := n.services[index].getGeneration(); actual != expected {
+		if actual := n.services[index].GetGeneration(); actual != expected {
 			n.Errorf("%s, member %d is in generation %d, expected %d", moment, index, actual, expected)
 		}
 	}

@@ -88,7 +88,7 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 	}
 	isDiskFit := lease.DiskReport{IsFailed: request.DiskFailed, HangDuration: request.HangDuration}.IsFit(g.hangs.GetHangTolerance())
 	disk := g.buildDiskReport()
-	reply := wire.HeartbeatReply{Position: g.position, Newer: newer, DiskFailed: disk.IsFailed, HangDuration: disk.HangDuration, TableDigest: g.directory.computeTableDigest()}
+	reply := wire.HeartbeatReply{Position: g.position, Newer: newer, DiskFailed: disk.IsFailed, HangDuration: disk.HangDuration, TableDigest: g.directory.ComputeTableDigest()}
 	g.mutex.Lock()
 	reply.TombstoneDigest, reply.IsTableEstablished = g.directory.table.GetTombstoneDigest(), g.directory.tableState == lifecycle.TableEstablished
 	localState, now := g.publisher.GetLocalState(), g.runtime.Now()

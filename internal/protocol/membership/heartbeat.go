@@ -2,7 +2,6 @@ package membership
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -12,17 +11,17 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/catchup"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
 const (
-	// exchangeIntervalPerMember bounds how long a missed gossip message stays unrepaired, up to half a lease.
-	// In a large network some record is always in flight, so the digests differ in every round.
-	exchangeIntervalPerMember = 5 * time.Millisecond
-	maxHeartbeatInterval      = 10 * time.Second
-	firstRetryInterval        = 100 * time.Millisecond
+	maxHeartbeatInterval = 10 * time.Second
+	firstRetryInterval   = 100 * time.Millisecond
 	// maxRetryInterval is how long a node that was cut off may take to notice that it is connected again.
 	maxRetryInterval = 3 * time.Second
 	// partialTimeoutDivisor bounds the part of a heartbeat interval by which a failed partial round delays the full one.
@@ -49,21 +48,21 @@ func newRetryBackoff(network *identity.Network) sched.Backoff {
 // heartbeater is the task that sends the node's heartbeats.
 type heartbeater struct {
 	*nodeContext
-	directory  *memberDirectory
-	publisher  *localStatePublisher
-	ledgers    *ledgerUpdater
-	views      *viewBuilder
-	merger     *recordMerger
-	own        *ownRecordWriter
-	leases     *leaseHolder
-	grants     *leaseGrantor
-	exchanger  *tableExchanger
-	tombstones *tombstonePuller
-	tableSync  *tableSynchronizer
-	collector  *evictionCollector
-	sealer     *Sealer
-	retirer    *retirer
-	copier     *removalCountCopier
+	directory *memberDirectory
+	publisher *localStatePublisher
+	ledgers   *ledgerUpdater
+	views     *viewBuilder
+	merger    *recordMerger
+	own       *ownRecordWriter
+	leases    *leaseHolder
+	grants    *leaseGrantor
+	exchanger *exchange.Exchanger
+	catchUp   *catchup.Copier
+	progress  *catchUpProgress
+	collector *evictionCollector
+	sealer    *Sealer
+	retirer   *retirer
+	copier    *removalCountCopier
 
 	contacts    contactHistory
 	lateReplies lateReplySet
@@ -79,15 +78,13 @@ type heartbeater struct {
 	partialSentAt  sched.Instant
 	// isInterleaved is set once a reply to the current rounds has reported another process with the node's key.
 	isInterleaved bool
-
-	isPollingActivators atomic.Bool
 }
 
 func (h *heartbeater) run() {
-	backoff, generation := newRetryBackoff(h.network), h.directory.getGeneration()
+	backoff, generation := newRetryBackoff(h.network), h.directory.GetGeneration()
 	// A saved table usually names a live panel, and so does one that has just changed this node's record.
 	for isPanelKnown := h.leases.hasLeaseBasis(); ; {
-		if current := h.directory.getGeneration(); current != generation { // The panel is about to enter it too.
+		if current := h.directory.GetGeneration(); current != generation { // The panel is about to enter it too.
 			generation = current
 			backoff.Reset()
 		}
@@ -126,8 +123,8 @@ func (h *heartbeater) run() {
 func (h *heartbeater) syncWithAnyMember() {
 	fanout := h.client.NewFanout(transport.ClassControl, controlTimeout)
 	fanout.Observe = h.observeReply
-	for _, candidates := range [][]*identity.Member{h.bootstrap, h.publisher.GetLocalState().Members, h.publisher.GetLocalState().Evicted} {
-		for range min(len(candidates), gossipFanout) {
+	for _, candidates := range [][]*identity.Member{h.client.Bootstrap, h.publisher.GetLocalState().Members, h.publisher.GetLocalState().Evicted} {
+		for range min(len(candidates), memberrpc.SampleSize) {
 			if peer := candidates[sched.DrawInt(h.runtime, len(candidates))]; peer.Certificate.PublicKey != h.key.Public() && peer.State != identity.StateRevoked {
 				fanout.Send(peer, wire.MethodPing.NewRequest())
 			}
@@ -178,7 +175,7 @@ func (h *heartbeater) runPartialRound(isSilent func(*identity.Member) bool) (sil
 	if len(neighbors) == 0 || len(responsive) < quorum.Majority(len(panel)) || !localState.HasSupport(sentAt) || isSupportEnding || localState.IsAwaitingTestimony {
 		return nil, false
 	}
-	if h.tableSync.isDue() || localState.hasNewPanels(sentAt, h.network) {
+	if h.catchUp.IsSyncDue() || localState.hasNewPanels(sentAt, h.network) {
 		return nil, false
 	}
 	h.partialIndex++
@@ -234,12 +231,12 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 	if isPartial {
 		fanout.Quorum, fanout.QuorumTimeout = len(targets), timeout/partialTimeoutDivisor // One wake-up for all replies.
 	}
-	h.sendToAll(fanout, targets, h.buildRequest(self, panel))
+	h.client.SendToAll(fanout, targets, h.buildRequest(self, panel))
 	silent = targets
 	// A member is missing from a partial round only once it is much slower than the others.
 	missingTimeout := sched.Forever
 	var tombstoneSources, restoreSources []*identity.Member
-	var digests []panelDigests
+	var digests []catchup.PanelDigests
 	for isTableCompared := h.publisher.hasLease() && round.SentAt < h.nextExchangeAt; h.publisher.GetLocalState().Self.Incarnation == self.Incarnation; {
 		receive := fanout.Receive
 		if !h.publisher.hasLease() || h.publisher.GetLocalState().IsAwaitingTestimony {
@@ -272,30 +269,30 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 			h.publisher.heartbeatSignal.Notify() // The panel of this round is from the lost table.
 			return nil, false
 		}
-		if !isTableCompared && reply.TableDigest != h.directory.computeTableDigest() {
+		if !isTableCompared && reply.TableDigest != h.directory.ComputeTableDigest() {
 			isTableCompared = true
-			h.nextExchangeAt = round.SentAt.Add(h.publisher.getExchangeInterval())
+			h.nextExchangeAt = round.SentAt.Add(exchange.GetInterval(h.network, h.publisher.GetLocalState().View))
 			h.exchanger.SyncTable(message.Peer)
 		}
-		if isRestoreSource := h.tombstones.isTombstoneSource(reply); reply.TombstoneDigest != h.directory.getTombstoneDigest() {
+		if isRestoreSource := h.catchUp.IsTombstoneSource(reply); reply.TombstoneDigest != h.directory.GetTombstoneDigest() {
 			if tombstoneSources = append(tombstoneSources, message.Peer); isRestoreSource {
 				restoreSources = append(restoreSources, message.Peer)
 			}
 		} else if isRestoreSource {
-			h.tombstones.finishTombstoneRestore()
+			h.progress.FinishTombstoneRestore()
 		}
 		if slices.Contains(panel, message.Peer) {
 			h.leases.addPanelReply(round, message.Peer.Position(), reply, false)
-			h.tombstones.startFirstTombstonePull(tombstoneSources)
-			digests = append(digests, panelDigests{message.Peer, reply.TableDigest, reply.TombstoneDigest, reply.StatementDigest})
+			h.catchUp.StartFirstTombstonePull(tombstoneSources)
+			digests = append(digests, catchup.PanelDigests{Peer: message.Peer, Table: reply.TableDigest, Tombstones: reply.TombstoneDigest, Statements: reply.StatementDigest})
 		}
 	}
-	h.tombstones.startTombstonePull(tombstoneSources)
-	if h.tombstones.startTombstoneRestore(restoreSources); len(restoreSources) == 0 {
-		h.startActivatorPoll()
+	h.catchUp.StartTombstonePull(tombstoneSources)
+	if h.catchUp.StartTombstoneRestore(restoreSources); len(restoreSources) == 0 {
+		h.catchUp.StartActivatorPoll()
 	}
 	if h.leases.finishLeaseRound(round); !isPartial {
-		h.tableSync.startIfDue(digests, len(panel))
+		h.catchUp.StartSyncIfDue(digests, len(panel))
 	}
 	isQueued = fanout.CountPending() > len(targets)/2 && missingTimeout > timeout
 	if fanout.CountPending() > 0 && h.leases.mayExtendLease(round) {

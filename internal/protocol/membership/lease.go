@@ -236,8 +236,8 @@ func (l *leaseHolder) noteUndecidedDispute(incarnation uint64) {
 // excludesEarlierGeneration applies lease.GenerationStart to round. The caller holds mutex.
 func (l *leaseHolder) excludesEarlierGeneration(round *lease.Round) bool {
 	return lease.GenerationStart{
-		UnansweredCount: l.directory.recovery.unansweredCount, HasStarted: len(l.holder.Basis.Panel) > 0 || round.ExcludesStaleSide(),
-		AssumesStopped: l.directory.recovery.assumesStopped, Elapsed: round.SentAt.Sub(l.directory.recovery.enteredAt),
+		UnansweredCount: l.directory.recovery.UnansweredCount, HasStarted: len(l.holder.Basis.Panel) > 0 || round.ExcludesStaleSide(),
+		AssumesStopped: l.directory.recovery.AssumesStopped, Elapsed: round.SentAt.Sub(l.directory.recovery.EnteredAt),
 	}.ExcludesEarlierGeneration(l.network.LeaseDuration())
 }
 

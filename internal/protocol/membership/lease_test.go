@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -13,9 +14,9 @@ func TestFirstLeaseDoesNotWaitForTheLastDial(t *testing.T) {
 	const founderCount, panelSize = 60, 16
 	n := startTestNetwork(t, founderCount)
 	n.admitMember(placement.ChoosePosition(placement.SpreadPositions(founderCount)))
-	n.links.Conditions = simnet.Conditions{Delay: sendInterval / 8, Jitter: sendInterval / 4}
+	n.links.Conditions = simnet.Conditions{Delay: memberrpc.SendInterval / 8, Jitter: memberrpc.SendInterval / 4}
 	n.startMember(founderCount)
-	n.scheduler.RunFor(panelSize / 2 * sendInterval)
+	n.scheduler.RunFor(panelSize / 2 * memberrpc.SendInterval)
 	n.expectLeases("after half of the panel's dials", founderCount, founderCount+1, true)
 }
 

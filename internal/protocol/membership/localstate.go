@@ -2,7 +2,6 @@ package membership
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -125,6 +124,9 @@ type localStatePublisher struct {
 // GetLocalState returns the current snapshot. It never blocks.
 func (p *localStatePublisher) GetLocalState() *LocalState { return p.localState.Load() }
 
+// GetView returns the view of the current snapshot.
+func (p *localStatePublisher) GetView() *View { return p.GetLocalState().View }
+
 // Subscribe returns a signal that is notified of every new view, lease and voting state.
 func (p *localStatePublisher) Subscribe() sched.Signal {
 	p.mutex.Lock()
@@ -158,10 +160,6 @@ func (p *localStatePublisher) updateLocalState(change func(*LocalState)) {
 	for _, subscriber := range p.subscribers {
 		subscriber.Notify()
 	}
-}
-
-func (p *localStatePublisher) getExchangeInterval() time.Duration {
-	return min(time.Duration(len(p.GetLocalState().Members))*exchangeIntervalPerMember, p.network.LeaseDuration()/2)
 }
 
 func (p *localStatePublisher) hasLease() bool { return p.GetLocalState().HasLease(p.runtime.Now()) }

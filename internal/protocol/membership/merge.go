@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
@@ -31,7 +33,7 @@ type recordMerger struct {
 	confirmation *confirmationState
 	directory    *memberDirectory
 	publisher    *localStatePublisher
-	gossip       *gossiper
+	gossip       *gossip.Spreader
 	views        *viewBuilder
 	own          *ownRecordWriter
 	leases       *leaseHolder
@@ -55,7 +57,7 @@ func (m *recordMerger) storeMember(member *identity.Member) bool {
 	}
 	m.state.noteChange()
 	m.grants.revocations.addMember(member, previous)
-	m.directory.recovery.addMember(member)
+	m.directory.recovery.AddMember(member)
 	m.voter.noteMember(member)
 	localState := m.publisher.GetLocalState()
 	if localState == nil { // The table is being loaded.
@@ -75,7 +77,7 @@ func (m *recordMerger) storeMember(member *identity.Member) bool {
 	if member.IsPresent() && len(localState.Members) <= memberview.MaxSurveyedCount && (previous == nil || !slices.Equal(previous.Addresses, member.Addresses)) {
 		m.state.requestSave()
 	}
-	m.gossip.recent.noteReceived(member)
+	m.gossip.NoteReceived(member)
 	if member.State != identity.StateDeparted && (previous == nil || previous.State != identity.StateRevoked) {
 		m.views.noteDeparture(member)
 	}
@@ -106,6 +108,18 @@ func (m *recordMerger) mergePushed(senderKey identity.PublicKey, members []ident
 	}
 	newer, err = m.merge(members, originPushed, nil)
 	return newer, true, err
+}
+
+// ApplyRevocations verifies, stores and spreads revocations.
+func (m *recordMerger) ApplyRevocations(revocations []identity.Member) error {
+	for index := range revocations {
+		if state := revocations[index].State; state != identity.StateRevoked {
+			return fmt.Errorf("record at index %d has state %.32q, expected %q", index, state, identity.StateRevoked)
+		}
+	}
+	_, err := m.merge(revocations, originLocal, nil)
+	m.state.requestSave()
+	return err
 }
 
 // listSuperseding returns the known records that supersede any of members.
@@ -143,7 +157,7 @@ func (m *recordMerger) isSuperseding(member identity.Member) bool {
 
 // selectSuperseding is merge, but returns the records in place of storing them.
 func (m *recordMerger) selectSuperseding(members []identity.Member, replier *identity.Member) (accepted []*identity.Member, newer []identity.Member, firstErr error) {
-	generation, hasEarlierGeneration := m.directory.getGeneration(), false
+	generation, hasEarlierGeneration := m.directory.GetGeneration(), false
 	for _, member := range members {
 		known, order := m.directory.FindMember(member.Position()), 1
 		if known != nil {
@@ -243,8 +257,8 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 				m.publisher.updateLocalState(func(localState *LocalState) { localState.hasLostTable = true })
 			}
 		case from == originLocal:
-			m.gossip.announce(member)
-		case from == originPushed || from == originPulled && len(members) <= gossipFanout: // A few pulled records are news that overtook its gossip.
+			m.gossip.Announce(member)
+		case from == originPushed || from == originPulled && len(members) <= memberrpc.SampleSize: // A few pulled records are news that overtook its gossip.
 			relayed = append(relayed, member)
 		}
 	}
@@ -252,7 +266,7 @@ func (m *recordMerger) updateTable(members []*identity.Member, from origin) tabl
 		return 0
 	}
 	// With several rings, the targets of a relay are no nearer to a record's member than any others.
-	if m.gossip.relay(relayed, isUrgent && m.network.GetRingCount() == 1); !isUrgent {
+	if m.gossip.Relay(relayed, isUrgent && m.network.GetRingCount() == 1); !isUrgent {
 		m.views.deferChange()
 		return 0
 	}

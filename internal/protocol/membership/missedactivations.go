@@ -5,16 +5,12 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/peer/transport"
-	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/catchup"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
-// This file applies lifecycle.MissedActivations. An outdated table is usually repaired from a member that hasEveryTombstone.
-// After a power loss during a wave of joins every table can be outdated, so the node also asks the members whose activations it has missed.
-// Those may have found no source either. The node then copies the table of every member, which suffices
-// if at most 2 are lost. It copies the missed ones first, because they can depart while another member is silent.
+// This file has the changes of a LocalState that follow from missed activations, and from the copies of package catchup.
 
 // hasLostTombstones reports whether the node may lack tombstones because it has lost its table.
 func (s *LocalState) hasLostTombstones() bool {
@@ -36,122 +32,115 @@ func (s *LocalState) hasTableOfActivation() bool {
 	return s.Self.GetState() == identity.StateActive && !s.hasLostTombstones() && !slices.Contains(s.missedActivations, s.Self.Position())
 }
 
-// startActivatorPoll copies the tables of the members whose activations the node has missed, if its table is outdated and no poll is running.
-// It never blocks.
-func (h *heartbeater) startActivatorPoll() {
-	localState := h.publisher.GetLocalState()
-	if !localState.missedActivations.IsOutdated() || !h.publisher.hasLease() || !h.isPollingActivators.CompareAndSwap(false, true) {
-		return
-	}
-	h.runtime.Go(func() {
-		defer h.isPollingActivators.Store(false)
-		for _, position := range localState.missedActivations {
-			if !h.publisher.GetLocalState().missedActivations.IsOutdated() {
-				return
-			}
-			if peer := h.publisher.GetLocalState().GetMember(position); peer != nil && position != h.position && h.copyTableOfActivation(peer) && localState.IsTableCurrent {
-				h.removeMissedActivation(position)
-			}
-		}
-		if !localState.IsTableCurrent { // The list may still grow. The next round starts another poll.
-			return
-		}
-		h.copyEveryTable()
-		sched.Sleep(h.runtime, getHeartbeatInterval(h.network))
-	})
+// catchUpProgress is the catchup.Progress of a node.
+type catchUpProgress struct {
+	*nodeContext
+	directory *memberDirectory
+	publisher *localStatePublisher
+	views     *viewBuilder
+	retirer   *retirer
+	copier    *removalCountCopier
 }
 
-// copyTableOfActivation reports whether peer hasTableOfActivation, and the node has its members and tombstones.
-func (h *heartbeater) copyTableOfActivation(peer *identity.Member) bool {
-	reply := h.exchangeAndSendHeartbeat(peer)
-	if reply == nil || !reply.HasTableOfActivation && !reply.HasNoTableLoss || !h.tombstones.pullFrom(peer) {
-		return false
+func (p *catchUpProgress) GetStatus() catchup.Status {
+	s := p.publisher.GetLocalState()
+	return catchup.Status{
+		View: s.View, LeasedAt: s.LeasedAt, IsTableCurrent: s.IsTableCurrent, MayLackTombstones: s.MayLackTombstones,
+		IsAwaitingTombstones: s.IsAwaitingTombstones, MissedActivations: s.missedActivations,
 	}
-	if reply.HasNoTableLoss {
-		h.addCopiedActivation(peer)
-	}
-	return reply.HasTableOfActivation
 }
 
-// addCopiedActivation follows a copy of the intact table of peer. It does nothing if peer may have become active again since.
-func (h *heartbeater) addCopiedActivation(peer *identity.Member) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	known := h.directory.table.FindMember(peer.Position())
+// AddCopiedActivation follows a copy of the intact table of peer. It does nothing if peer may have become active again since.
+func (p *catchUpProgress) AddCopiedActivation(peer *identity.Member) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known := p.directory.table.FindMember(peer.Position())
 	if known == nil || known.Incarnation != peer.Incarnation || known.GetStateSequence() != peer.GetStateSequence() ||
-		slices.Contains(h.publisher.GetLocalState().copiedActivations, peer.Position()) {
+		slices.Contains(p.publisher.GetLocalState().copiedActivations, peer.Position()) {
 		return
 	}
-	h.publisher.updateLocalState(func(localState *LocalState) {
+	p.publisher.updateLocalState(func(localState *LocalState) {
 		localState.copiedActivations = localState.copiedActivations.Add(peer.Position())
 	})
-	h.publisher.state.noteChange()
-	h.publisher.state.requestSave()
+	p.publisher.state.noteChange()
+	p.publisher.state.requestSave()
 }
 
-// copyEveryTable applies lifecycle.MissedActivations.IsRepairedBy. It ends at the first source or silent member.
-func (h *heartbeater) copyEveryTable() {
-	initial := h.publisher.GetLocalState()
-	copied := lifecycle.CopiedTables{Recent: map[placement.Position]bool{}}
-	isApplicable := func() bool { // After a lapse of the lease, the copies may be from before further missed activations.
-		localState := h.publisher.GetLocalState()
-		return localState.missedActivations.IsOutdated() && localState.LeasedAt == initial.LeasedAt && h.publisher.hasLease()
-	}
-	ownIndex := max(slices.Index(initial.Members, initial.Self), 0) // Each node begins with another member.
-	for _, peer := range slices.Concat(initial.Members[ownIndex:], initial.Members[:ownIndex]) {
-		if !isApplicable() {
-			return
-		}
-		if peer.Position() == h.position {
-			continue
-		}
-		reply := h.exchangeAndSendHeartbeat(peer)
-		if reply == nil || !h.tombstones.pullFrom(peer) {
-			return
-		}
-		if h.tombstones.isTombstoneSource(reply) {
-			h.tombstones.finishTombstoneRestore()
-			return
-		}
-		copied.Recent[peer.Position()] = reply.HasNoTableLoss
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.views.flushView()
-	localState := h.publisher.GetLocalState()
-	copied.Intact, copied.Recent[h.position] = localState.copiedActivations, !localState.hasLostTable
-	if isApplicable() && localState.missedActivations.IsRepairedBy(copied, localState.Members) {
-		h.tombstones.clearMissingTombstones()
-	}
-}
-
-// exchangeAndSendHeartbeat returns nil unless the node has the members of peer, whose table is established.
-// The exchange comes first, because a restored peer learns from it that its own record is outdated.
-func (h *heartbeater) exchangeAndSendHeartbeat(peer *identity.Member) *wire.HeartbeatReply {
-	if !h.exchanger.exchangeTables(peer) {
-		return nil
-	}
-	localState := h.publisher.GetLocalState()
-	request := h.buildRequest(localState.Self, localState.ListPanel(h.position))
-	reply := decodeHeartbeatReply(h.client.Call(peer, transport.ClassControl, request, controlTimeout))
-	if reply == nil || !reply.IsTableEstablished || reply.Incarnation != peer.Incarnation {
-		return nil
-	}
-	return reply
-}
-
-func (h *heartbeater) removeMissedActivation(position placement.Position) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if !h.publisher.GetLocalState().missedActivations.IsOutdated() {
+func (p *catchUpProgress) RemoveMissedActivation(position placement.Position) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.publisher.GetLocalState().missedActivations.IsOutdated() {
 		return
 	}
-	h.views.flushView()
-	h.publisher.updateLocalState(func(localState *LocalState) {
+	p.views.flushView()
+	p.publisher.updateLocalState(func(localState *LocalState) {
 		localState.missedActivations = localState.missedActivations.Remove(position)
 		if localState.MayLackTombstones = localState.missedActivations.IsOutdated(); !localState.MayLackTombstones {
 			localState.missedActivations = nil
 		}
 	})
-	h.publisher.state.noteChange()
+	p.publisher.state.noteChange()
+}
+
+func (p *catchUpProgress) ApplyCopiedTables(copied lifecycle.CopiedTables, leasedAt sched.Instant) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.views.flushView()
+	localState := p.publisher.GetLocalState()
+	copied.Intact, copied.Recent[p.position] = localState.copiedActivations, !localState.hasLostTable
+	// After a lapse of the lease, the copies may be from before further missed activations.
+	isApplicable := localState.missedActivations.IsOutdated() && localState.LeasedAt == leasedAt && p.publisher.hasLease()
+	if isApplicable && localState.missedActivations.IsRepairedBy(copied, localState.Members) {
+		p.clearMissingTombstones()
+	}
+}
+
+func (p *catchUpProgress) NoteCurrentTable(leasedAt sched.Instant) {
+	p.retirer.applyIfSnapshotExists()
+	p.views.refreshView()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.publisher.GetLocalState().LeasedAt == leasedAt {
+		p.publisher.updateLocalState(func(localState *LocalState) {
+			if localState.IsTableCurrent = true; !localState.missedActivations.IsOutdated() {
+				localState.missedActivations = nil
+			}
+		})
+	}
+}
+
+// NoteMostTables makes LocalState.HasMostTables true for the lease from leasedAt.
+func (p *catchUpProgress) NoteMostTables(leasedAt sched.Instant) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if localState := *p.publisher.GetLocalState(); localState.LeasedAt == leasedAt {
+		localState.mostTablesLeasedAt = leasedAt
+		p.publisher.localState.Store(&localState)
+	}
+}
+
+func (p *catchUpProgress) NoteCopyEnded() { p.copier.startCopy() }
+
+// FinishTombstoneRestore clears LocalState.MayLackTombstones.
+func (p *catchUpProgress) FinishTombstoneRestore() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.views.flushView()
+	p.clearMissingTombstones()
+}
+
+// clearMissingTombstones requires mutex, and a view with every tombstone of the table.
+func (p *catchUpProgress) clearMissingTombstones() {
+	p.publisher.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones, localState.missedActivations = false, nil })
+	p.publisher.state.noteChange()
+}
+
+func (p *catchUpProgress) EndTombstoneWait() {
+	if p.publisher.GetLocalState().IsAwaitingTombstones {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.views.flushView()
+		p.publisher.updateLocalState(func(localState *LocalState) { localState.IsAwaitingTombstones = false })
+		p.publisher.coverageSignal.Notify()
+	}
 }

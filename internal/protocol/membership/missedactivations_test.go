@@ -56,7 +56,7 @@ func TestCopyOfAMissedMemberHasItsTombstones(t *testing.T) {
 	var copiedCount int
 	var hasTombstone bool
 	service.runtime.Go(func() {
-		service.heartbeats.copyTableOfActivation(n.services[3].GetLocalState().Self)
+		service.heartbeats.catchUp.CopyTableOfActivation(n.services[3].GetLocalState().Self)
 		copiedCount, hasTombstone = len(service.GetLocalState().copiedActivations), service.FindMember(certificate.Position) != nil
 	})
 	if n.scheduler.RunFor(time.Second); copiedCount != 1 || !hasTombstone {
@@ -73,7 +73,7 @@ func TestCopyFromBeforeAnActivationIsNotRecorded(t *testing.T) {
 	latest := n.services[3].GetLocalState().Self
 	service.storeMembers([]*identity.Member{latest}, originPulled)
 	for expectedCount, peer := range []*identity.Member{earlier, latest} {
-		if service.heartbeats.addCopiedActivation(peer); len(service.GetLocalState().copiedActivations) != expectedCount {
+		if service.heartbeats.progress.AddCopiedActivation(peer); len(service.GetLocalState().copiedActivations) != expectedCount {
 			t.Errorf("copiedActivations = %v after a copy at state sequence %d, expected %d entries", service.GetLocalState().copiedActivations, peer.GetStateSequence(), expectedCount)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/proof"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 // NotaryRelay has the notary checkpoints that heartbeats spread. Its methods never wait for a disk or a peer.
@@ -24,12 +23,8 @@ func (noNotaries) MergeCheckpoints([]proof.NotaryCheckpoint, func() bool) {}
 
 func (h *heartbeater) passNotaryCheckpoints(peer *identity.Member, reply *wire.HeartbeatReply) {
 	var syncTable func() bool
-	if len(reply.NotaryCheckpoints) > 0 && reply.TableDigest != h.directory.computeTableDigest() {
-		syncTable = func() bool {
-			waiter := h.exchanger.startExchange(peer)
-			waiter.done.Wait(sched.Forever)
-			return waiter.isComplete
-		}
+	if len(reply.NotaryCheckpoints) > 0 && reply.TableDigest != h.directory.ComputeTableDigest() {
+		syncTable = func() bool { return h.exchanger.SyncTableAndWait(peer) }
 	}
 	h.notaries.MergeCheckpoints(reply.NotaryCheckpoints, syncTable)
 }

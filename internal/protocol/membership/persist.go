@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
@@ -18,7 +19,7 @@ import (
 type statePersister struct {
 	*nodeContext
 	state        *stateStore
-	snapshots    *snapshotStore
+	snapshots    *recovery.SnapshotStore
 	confirmation *confirmationState
 	directory    *memberDirectory
 	publisher    *localStatePublisher
@@ -40,7 +41,7 @@ func (p *statePersister) load(config Config) (latest statefile.State, snapshot *
 	if err != nil {
 		return latest, nil, err
 	}
-	snapshot, err = p.snapshots.load(p.network.Authority)
+	snapshot, err = p.snapshots.Load(p.network.Authority)
 	if statefile.IsFatalLoadError(err) {
 		return latest, nil, err
 	} else if err != nil {

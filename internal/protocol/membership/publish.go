@@ -85,7 +85,7 @@ func (b *viewBuilder) beginViewChange() *viewChange {
 			}
 		}
 	}
-	change.Unanswered, change.Retirement = b.directory.recovery.listFirstUnanswered(), b.directory.table.Retirement
+	change.Unanswered, change.Retirement = b.directory.recovery.ListFirstUnanswered(), b.directory.table.Retirement
 	if localState := b.publisher.GetLocalState(); localState != nil {
 		change.Previous = localState.View
 	}

@@ -106,7 +106,7 @@ func (c *removalCountCopier) copyCounts(subjects []placement.Position) {
 		peers = memberview.AppendDistinct(peers, holders[index]...)
 	}
 	fanout := c.client.NewFanout(transport.ClassControl, controlTimeout)
-	c.sendToAll(fanout, peers, wire.Encode(wire.MethodGetMissedRemovals, &wire.GetMissedRemovals{RemovalDigest: digest, Subjects: subjects}))
+	c.client.SendToAll(fanout, peers, wire.Encode(wire.MethodGetMissedRemovals, &wire.GetMissedRemovals{RemovalDigest: digest, Subjects: subjects}))
 	for message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		counts, _ := rpc.Decode[[]wire.MissedRemovals](message)
 		for index, subject := range subjects {

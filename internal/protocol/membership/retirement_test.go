@@ -96,7 +96,7 @@ func (n *testNetwork) retireFirstMembers(count int) {
 func (n *testNetwork) expectForgotten(moment string, observer, memberCount int) {
 	n.Helper()
 	service := n.services[observer]
-	if count := len(service.ListMembers()); count != memberCount || service.getTombstoneDigest() != 0 {
+	if count := len(service.ListMembers()); count != memberCount || service.GetTombstoneDigest() != 0 {
 		n.Errorf("%s, member %d has %d records, expected %d and no tombstone", moment, observer, count, memberCount)
 	}
 	if named := service.GetLocalState().ListNearbyEvictions(record.FullRange).Evicted; len(named) != 1 || !named[0].IsMarker() {
@@ -241,7 +241,7 @@ func TestOmittedTenureIsNotConfirmed(t *testing.T) {
 		member.Incarnation = testCase.incarnation
 		request := &wire.Gossip{Members: []identity.Member{member.Sign(n.file.Authority, newcomer.key)}, IsSaveRequired: true}
 		var actual wire.Status
-		n.processes[0].Go(func() { actual = wire.Status(n.services[0].handleGossip(newcomer.key.Public(), request).Kind) })
+		n.processes[0].Go(func() { actual = wire.Status(n.services[0].pushes.handleGossip(newcomer.key.Public(), request).Kind) })
 		if n.scheduler.RunFor(100 * time.Millisecond); actual != testCase.expected {
 			t.Errorf("incarnation %d: the confirmation has status %q, expected %q", testCase.incarnation, actual, testCase.expected)
 		}

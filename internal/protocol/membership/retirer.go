@@ -81,7 +81,7 @@ func (r *retirer) runPass() (isFinished bool) {
 func (r *retirer) applyStatements() {
 	r.state.mutex.Lock() // Neither a save nor a change of the generation may come between the steps.
 	defer r.state.mutex.Unlock()
-	set, generation, state := r.features.GetSet(), r.directory.getGeneration(), r.publisher.GetLocalState().Retirement
+	set, generation, state := r.features.GetSet(), r.directory.GetGeneration(), r.publisher.GetLocalState().Retirement
 	if set != r.appliedSet || generation != r.appliedGeneration {
 		r.appliedSet, r.appliedGeneration, state = set, generation, state.ApplyStatements(set, generation)
 	}
@@ -168,7 +168,7 @@ func (r *retirer) selectPeers() []*identity.Member {
 	listed := slices.DeleteFunc(slices.Clone(view.Members), func(member *identity.Member) bool {
 		return member == view.Self || member.State != identity.StateActive || view.GetSnapshot().Retires(membertable.GetTenure(member))
 	})
-	return memberview.AppendDistinct(view.ListPanel(r.position), r.drawResponsive(listed, quorum.Intersecting)...)
+	return memberview.AppendDistinct(view.ListPanel(r.position), r.client.DrawResponsive(listed, quorum.Intersecting)...)
 }
 
 // pollPeers returns a tally for each of retired, and those of peers that have answered.
@@ -178,7 +178,7 @@ func (r *retirer) pollPeers(peers, retired []*identity.Member) (tallies []retire
 		request.Tenures = append(request.Tenures, membertable.GetTenure(member))
 	}
 	tallies, fanout := make([]retirement.RemovalTally, len(retired)), r.client.NewFanout(transport.ClassControl, controlTimeout)
-	r.sendToAll(fanout, peers, wire.Encode(wire.MethodConfirmRetirement, &request))
+	r.client.SendToAll(fanout, peers, wire.Encode(wire.MethodConfirmRetirement, &request))
 	for message, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; message, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		reply, _ := rpc.Decode[wire.ConfirmRetirementReply](message)
 		if reply == nil || len(reply.IsForgotten) != len(retired) {

@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
@@ -18,7 +19,7 @@ type ownRecordWriter struct {
 	state     *stateStore
 	directory *memberDirectory
 	publisher *localStatePublisher
-	gossip    *gossiper
+	gossip    *gossip.Spreader
 	views     *viewBuilder
 	merger    *recordMerger
 	leases    *leaseHolder
@@ -136,7 +137,7 @@ func (w *ownRecordWriter) beginTenure(next identity.Member) {
 // storeSelf stores and announces the node's record. The caller holds mutex and then calls publishView.
 func (w *ownRecordWriter) storeSelf(signed *identity.Member) {
 	w.merger.storeMember(signed)
-	w.gossip.announce(signed)
+	w.gossip.Announce(signed)
 	w.state.requestSave()
 }
 

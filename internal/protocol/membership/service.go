@@ -18,6 +18,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/probe"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
@@ -56,13 +61,13 @@ type Service struct {
 	*nodeContext
 	*memberDirectory
 	*localStatePublisher
-	*gossiper
+	*gossip.Spreader
 	*ledgerUpdater
 	*recordMerger
 	*ownRecordWriter
-	*tableExchanger
-	*memberProber
-	*revocationHandler
+	*exchange.Exchanger
+	*probe.Prober
+	*revoked.HandOver
 	*evictionVoter
 	*activator
 	*generationSwitcher
@@ -70,12 +75,13 @@ type Service struct {
 	*statusReporter
 
 	state        *stateStore
-	snapshots    *snapshotStore
+	snapshots    *recovery.SnapshotStore
 	confirmation *confirmationState
 	views        *viewBuilder
 	leases       *leaseHolder
 	grants       *leaseGrantor
 	heartbeats   *heartbeater
+	pushes       *pushHandler
 	copier       *removalCountCopier
 	collector    *evictionCollector
 	disputes     *disputeResolver
@@ -83,7 +89,7 @@ type Service struct {
 	answers      *answerPoller
 	retirer      *retirer
 	sealer       *Sealer
-	allowances   *HandOverAllowances
+	allowances   *revoked.Allowances
 }
 
 // New loads the saved table. The service sends nothing until DialNeighbors or Start.
@@ -99,7 +105,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.allowances, err = loadAllowances(config); err != nil {
+	if s.allowances, err = revoked.LoadAllowances(config.Runtime, config.Logger, newStateFile(config, "hand-over")); err != nil {
 		return nil, err
 	}
 	hasRecord := s.table.FindMember(s.position) != nil
@@ -138,15 +144,13 @@ func New(config Config) (*Service, error) {
 // Start starts the background tasks.
 func (s *Service) Start() {
 	s.runtime.Go(s.heartbeats.run)
-	s.runtime.Go(s.runGossip)
-	s.runtime.Go(s.runDelayedRelays)
+	s.Spreader.Start()
 	s.runtime.Go(func() {
 		s.state.run(s.network.LeaseDuration(), s.network.Scale(time.Hour), func() int { return len(s.GetLocalState().Members) })
 	})
 	s.runtime.Go(s.views.runViewUpdates)
 	s.runtime.Go(s.confirmer.runConfirmations)
-	s.runtime.Go(s.runEvictedProbes)
-	s.runtime.Go(s.runJoinerDials)
+	s.Prober.Start(getHeartbeatInterval(s.network))
 	s.answers.startAnswerPoll()
 	s.retirer.requestPass()
 }
@@ -162,7 +166,7 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 	case wire.MethodHeartbeat:
 		return wire.Handle(request, func(header *wire.Heartbeat) transport.Message { return s.grants.handleHeartbeat(sender, header) })
 	case wire.MethodGossip:
-		return wire.Handle(request, func(header *wire.Gossip) transport.Message { return s.handleGossip(sender, header) })
+		return wire.Handle(request, func(header *wire.Gossip) transport.Message { return s.pushes.handleGossip(sender, header) })
 	case wire.MethodCompareMembers:
 		s.views.refreshView() // The sender may have found that the views differ, although the tables do not.
 		return wire.Handle(request, s.handleCompareMembers)
@@ -173,7 +177,7 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 	case wire.MethodConfirmRetirement:
 		return wire.Handle(request, s.retirer.handleConfirm)
 	case wire.MethodGetSnapshot:
-		return wire.Handle(request, s.snapshots.handleGetSnapshot)
+		return wire.Handle(request, s.snapshots.HandleGetSnapshot)
 	case wire.MethodExcludeLeases:
 		return wire.Handle(request, s.grants.handleExcludeLeases)
 	case wire.MethodGetMissedRemovals:
@@ -188,8 +192,13 @@ func (s *Service) HandleRequest(sender identity.PublicKey, request transport.Mes
 	return wire.StatusMalformed.NewReply()
 }
 
-// GetAllowances returns the node's only HandOverAllowances.
-func (s *Service) GetAllowances() *HandOverAllowances { return s.allowances }
+// FetchRecords is memberrpc.Client.FetchRecords.
+func (s *Service) FetchRecords(peer *identity.Member, positions []placement.Position) []identity.Member {
+	return s.client.FetchRecords(peer, positions)
+}
+
+// GetAllowances returns the node's only revoked.Allowances.
+func (s *Service) GetAllowances() *revoked.Allowances { return s.allowances }
 
 // GetSealer returns the node's only Sealer.
 func (s *Service) GetSealer() *Sealer { return s.sealer }
@@ -199,7 +208,7 @@ func (s *Service) ApplyStatements() {
 	s.retirer.requestPass()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.recovery.applyLosses(s.features.GetSet()) {
+	if s.recovery.ApplyLosses(s.features.GetSet()) {
 		s.views.deferChange()
 	}
 	if s.features.isOutdated() {

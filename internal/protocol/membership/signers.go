@@ -57,7 +57,7 @@ func (r *disputeResolver) countNonSigners(disputed []*identity.Member, excluded 
 
 // fetchSignerKeys adds the keys of the valid certificates that peer has for positions.
 func (r *disputeResolver) fetchSignerKeys(peer *identity.Member, positions []placement.Position, keys signerKeys) {
-	for _, member := range r.FetchRecords(peer, positions) {
+	for _, member := range r.client.FetchRecords(peer, positions) {
 		if member.Certificate.Verify(r.network.Authority) == nil && !r.features.GetSet().IsCertificateVoid(member.Certificate) {
 			keys[member.Position()] = member.Certificate.PublicKey
 		}

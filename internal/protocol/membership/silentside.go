@@ -78,7 +78,7 @@ func (g *leaseGrantor) listWithoutLease(view *View, silent []*identity.Member) [
 		request.Silent, grantors = append(request.Silent, member.Position()), memberview.AppendDistinct(grantors, view.ListPanel(member.Position())...)
 	}
 	fanout, replyCounts := g.client.NewFanout(transport.ClassControl, controlTimeout), map[*identity.Member]int{}
-	g.sendToAll(fanout, slices.DeleteFunc(grantors, func(member *identity.Member) bool { return slices.Contains(silent, member) }), wire.Encode(wire.MethodExcludeLeases, &request))
+	g.client.SendToAll(fanout, slices.DeleteFunc(grantors, func(member *identity.Member) bool { return slices.Contains(silent, member) }), wire.Encode(wire.MethodExcludeLeases, &request))
 	for reply, ok := fanout.ReceiveUnlessStalled(controlTimeout); ok; reply, ok = fanout.ReceiveUnlessStalled(controlTimeout) {
 		positions, _ := rpc.Decode[[]placement.Position](reply)
 		for _, member := range silent {

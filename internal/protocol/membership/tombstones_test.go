@@ -59,22 +59,12 @@ func TestNewcomerPullsEveryTombstone(t *testing.T) {
 	}
 	n.links.Partition(n.keys[8:], n.keys[:8])
 	n.pushRecords(n.keys[0], 8, oldRecords...)
-	if actual := n.services[8].views.refreshView().ActiveCount; actual != 8 || n.services[8].getTombstoneDigest() != n.services[0].getTombstoneDigest() {
+	if actual := n.services[8].views.refreshView().ActiveCount; actual != 8 || n.services[8].GetTombstoneDigest() != n.services[0].GetTombstoneDigest() {
 		t.Errorf("the newcomer has %d active members after a replay, expected 8 and the founders' tombstones", actual)
 	}
 }
 
 func TestOldEvictionNeedsThePanel(t *testing.T) {
-	for tally, expected := range map[tombstoneTally]bool{
-		{panelSize: 16, replyCount: 9, agreeingCount: 3, objectingCount: 2}:  true,
-		{panelSize: 16, replyCount: 8, agreeingCount: 8}:                     false,
-		{panelSize: 16, replyCount: 16, agreeingCount: 2}:                    false,
-		{panelSize: 16, replyCount: 16, agreeingCount: 3, objectingCount: 3}: false,
-	} {
-		if actual := tally.isConfirmed(); actual != expected {
-			t.Errorf("%+v.isConfirmed() = %v, expected %v", tally, actual, expected)
-		}
-	}
 	for holderCount, expected := range map[int]bool{2: false, 3: true} {
 		n := startTestNetwork(t, 8)
 		former := n.newFormerMember(0)

@@ -9,7 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
 )
 
 // revokedShareDivisor gives the part of its capacity that a member accepts from one revoked member.
@@ -64,7 +64,7 @@ func (s *Service) handleHandOver(senderKey identity.PublicKey, item record.Recor
 		return wire.StatusOK.NewReply()
 	}
 	allowances := s.Membership.GetAllowances()
-	if err := allowances.ChargeBytes(senderKey, chargedBytes, limit); errors.Is(err, membership.ErrAllowanceUsed) {
+	if err := allowances.ChargeBytes(senderKey, chargedBytes, limit); errors.Is(err, revoked.ErrAllowanceUsed) {
 		return wire.StatusRefused.NewReply()
 	} else if err != nil {
 		return wire.StatusDiskFailed.NewReply()

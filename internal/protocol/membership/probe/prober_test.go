@@ -1,4 +1,4 @@
-package membership
+package probe
 
 import (
 	"testing"

@@ -1,29 +1,25 @@
-package membership
+package recovery
 
 import (
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
-	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 )
 
 // snapshotRetryDelay limits the downloads of a node that cannot save a snapshot, or to which a member lies about its generation.
 const snapshotRetryDelay = time.Second
 
-// snapshotFetcher downloads snapshots from the peers that claim a later generation, from one at a time.
-type snapshotFetcher struct {
-	runtime   sched.Runtime
-	client    *rpc.Client
-	logger    *slog.Logger
-	authority identity.PublicKey
+// SnapshotFetcher downloads snapshots from the peers that claim a later generation, from one at a time.
+type SnapshotFetcher struct {
+	client *memberrpc.Client
 	// getGeneration and applySnapshot are those of the node for which it downloads.
 	getGeneration func() identity.Generation
 	applySnapshot func(content []byte) error
@@ -33,8 +29,13 @@ type snapshotFetcher struct {
 	sources []*identity.Member
 }
 
-// addSource queues a download from peer. It never blocks.
-func (f *snapshotFetcher) addSource(peer *identity.Member) {
+// NewSnapshotFetcher returns an idle SnapshotFetcher.
+func NewSnapshotFetcher(client *memberrpc.Client, getGeneration func() identity.Generation, applySnapshot func(content []byte) error) *SnapshotFetcher {
+	return &SnapshotFetcher{client: client, getGeneration: getGeneration, applySnapshot: applySnapshot}
+}
+
+// AddSource queues a download from peer. It never blocks.
+func (f *SnapshotFetcher) AddSource(peer *identity.Member) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	isPeer := func(source *identity.Member) bool { return source.Certificate.PublicKey == peer.Certificate.PublicKey }
@@ -43,21 +44,21 @@ func (f *snapshotFetcher) addSource(peer *identity.Member) {
 	}
 	f.sources = append(f.sources, peer)
 	if len(f.sources) == 1 {
-		f.runtime.Go(func() { f.run(peer) })
+		f.client.Runtime.Go(func() { f.run(peer) })
 	}
 }
 
-func (f *snapshotFetcher) run(peer *identity.Member) {
+func (f *SnapshotFetcher) run(peer *identity.Member) {
 	for ; peer != nil; peer = f.advanceSource() {
 		if err := f.fetchSnapshot(peer); err != nil {
-			f.logger.Warn("cannot get the snapshot of a later generation", "peer", peer.Certificate.PublicKey, "error", err)
-			sched.Sleep(f.runtime, snapshotRetryDelay)
+			f.client.Logger.Warn("cannot get the snapshot of a later generation", "peer", peer.Certificate.PublicKey, "error", err)
+			sched.Sleep(f.client.Runtime, snapshotRetryDelay)
 		}
 	}
 }
 
 // advanceSource removes the first source, and returns the next one or nil.
-func (f *snapshotFetcher) advanceSource() *identity.Member {
+func (f *SnapshotFetcher) advanceSource() *identity.Member {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.sources = f.sources[1:]
@@ -68,12 +69,12 @@ func (f *snapshotFetcher) advanceSource() *identity.Member {
 }
 
 // fetchSnapshot applies the snapshot of peer, unless the node is in that generation or a later one.
-func (f *snapshotFetcher) fetchSnapshot(peer *identity.Member) error {
+func (f *SnapshotFetcher) fetchSnapshot(peer *identity.Member) error {
 	content, err := f.appendPage(nil, peer)
 	if err != nil {
 		return err
 	}
-	header, err := identity.ParseSnapshotHeader(content, f.authority)
+	header, err := identity.ParseSnapshotHeader(content, f.client.Network.Authority)
 	if err != nil || header.Generation <= f.getGeneration() {
 		return err
 	}
@@ -86,9 +87,9 @@ func (f *snapshotFetcher) fetchSnapshot(peer *identity.Member) error {
 }
 
 // appendPage appends the next page of the snapshot of peer to content.
-func (f *snapshotFetcher) appendPage(content []byte, peer *identity.Member) ([]byte, error) {
+func (f *SnapshotFetcher) appendPage(content []byte, peer *identity.Member) ([]byte, error) {
 	request := wire.Encode(wire.MethodGetSnapshot, &wire.GetSnapshot{Offset: uint32(len(content))})
-	reply := f.client.Call(peer, transport.ClassControl, request, controlTimeout)
+	reply := f.client.Call(peer, transport.ClassControl, request, memberrpc.Timeout)
 	if reply.GetStatus() != wire.StatusOK || len(reply.Body) > wire.SnapshotPageSize {
 		return nil, fmt.Errorf("page at offset %d has status %q and %d bytes", len(content), reply.GetStatus(), len(reply.Body))
 	}

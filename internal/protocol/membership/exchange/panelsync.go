@@ -1,4 +1,4 @@
-package membership
+package exchange
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 )
 
 // maxSyncedJoinerCount bounds the joining members that SyncMembers asks.
@@ -16,14 +17,14 @@ const maxSyncedJoinerCount = 32
 const evictionPollInterval = 50 * time.Millisecond
 
 // SyncWithPanel exchanges tables with each member of the panel, publishes the result, and reports whether any exchange has succeeded.
-// A lease does not show that the table is current. A silent member costs controlTimeout.
-func (e *tableExchanger) SyncWithPanel() bool {
-	return e.syncWithAll(e.publisher.GetLocalState().ListPanel(e.position), e.exchangeTables)
+// A lease does not show that the table is current. A silent member costs memberrpc.Timeout.
+func (e *Exchanger) SyncWithPanel() bool {
+	return e.syncWithAll(e.node.GetView().ListPanel(e.client.Position), e.ExchangeTables)
 }
 
-func (e *tableExchanger) syncWithAll(peers []*identity.Member, exchange func(*identity.Member) bool) bool {
+func (e *Exchanger) syncWithAll(peers []*identity.Member, exchange func(*identity.Member) bool) bool {
 	var hasSucceeded atomic.Bool
-	tasks := sched.NewTaskGroup(e.runtime, max(1, len(peers)))
+	tasks := sched.NewTaskGroup(e.client.Runtime, max(1, len(peers)))
 	for _, member := range peers {
 		tasks.Go(func() {
 			if exchange(member) {
@@ -32,16 +33,16 @@ func (e *tableExchanger) syncWithAll(peers []*identity.Member, exchange func(*id
 		})
 	}
 	tasks.Wait()
-	e.views.refreshView()
+	e.node.RefreshView()
 	return hasSucceeded.Load()
 }
 
-// exchangeAndAwaitEvictions is exchangeTables, and fails unless the table has each eviction from peer within controlTimeout.
-// pollDisputes stores those whose votes do not verify. A forged one fails only the exchange with its reporter.
-func (e *tableExchanger) exchangeAndAwaitEvictions(peer *identity.Member) bool {
+// exchangeAndAwaitEvictions is ExchangeTables, and fails unless the table has each eviction from peer within memberrpc.Timeout.
+// The node polls its panel about those whose votes do not verify. A forged one fails only the exchange with its reporter.
+func (e *Exchanger) exchangeAndAwaitEvictions(peer *identity.Member) bool {
 	disputed, isComplete := e.exchangeRecords(peer)
-	for deadline := e.runtime.Now().Add(controlTimeout); slices.ContainsFunc(disputed, e.isPendingEviction); sched.Sleep(e.runtime, evictionPollInterval) {
-		if e.runtime.Now() > deadline {
+	for deadline := e.client.Runtime.Now().Add(memberrpc.Timeout); slices.ContainsFunc(disputed, e.isPendingEviction); sched.Sleep(e.client.Runtime, evictionPollInterval) {
+		if e.client.Runtime.Now() > deadline {
 			return false
 		}
 	}
@@ -49,20 +50,20 @@ func (e *tableExchanger) exchangeAndAwaitEvictions(peer *identity.Member) bool {
 }
 
 // SyncMembers is SyncWithPanel for the authority, which counts members in this table. If the whole panel is lost, the joiners that replace it are asked.
-func (e *tableExchanger) SyncMembers() error {
-	self := e.publisher.GetLocalState().Self
+func (e *Exchanger) SyncMembers() error {
+	self := e.node.GetView().Self
 	syncWithPanel := func() bool {
-		return e.syncWithAll(e.publisher.GetLocalState().ListPanel(e.position), e.exchangeAndAwaitEvictions)
+		return e.syncWithAll(e.node.GetView().ListPanel(e.client.Position), e.exchangeAndAwaitEvictions)
 	}
 	isSynced := syncWithPanel()
 	if !isSynced {
-		joiners := slices.DeleteFunc(e.directory.ListMembers(), func(member *identity.Member) bool {
-			return member.GetState() != identity.StateJoining || member.Position() == e.position
+		joiners := slices.DeleteFunc(e.table.ListMembers(), func(member *identity.Member) bool {
+			return member.GetState() != identity.StateJoining || member.Position() == e.client.Position
 		})
 		isSynced = e.syncWithAll(joiners[:min(len(joiners), maxSyncedJoinerCount)], e.exchangeAndAwaitEvictions)
 	}
 	// A peer sends an evicted node no departures of others until it has joined again.
-	switch current := e.publisher.GetLocalState().Self; {
+	switch current := e.node.GetView().Self; {
 	case current.GetState() == identity.StateDeparted:
 		return errors.New("the node has departed, so its member table may be outdated; use the gateway of a member")
 	case !isSynced || current.Incarnation != self.Incarnation && !syncWithPanel():

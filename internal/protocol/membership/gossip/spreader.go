@@ -1,4 +1,11 @@
-package membership
+// Package gossip spreads new member records. The origin of a record pushes it to the members that it concerns, and each node that
+// stores it offers it to a few others.
+//
+// Invariants:
+//   - Delivery is best effort. Package exchange repairs what it misses, so no safety rule depends on it.
+//   - It sends only records that the node has made or verified.
+//   - Announce, Relay and NoteReceived never block, so the caller may hold the lock of the table.
+package gossip
 
 import (
 	"slices"
@@ -11,12 +18,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
 const (
-	// gossipFanout random members spread a record quickly, but miss about 2% of the members. The ring neighbors reach those.
-	gossipFanout = 4
 	// announcedNeighborCount members on each side of a member, on each ring, get its record from the origin.
 	announcedNeighborCount = quorum.GroupSize + 1
 	// gossipInterval is the time during which further records accumulate for the next message.
@@ -30,18 +36,19 @@ const (
 	// maxRelayDelay. Records then share messages, and nodes that share a machine do not all verify one at the same moment.
 	relayDelayPerMember = 2 * time.Millisecond
 	maxRelayDelay       = 2 * time.Second
-	// gossipPageSize keeps typical records far below the header limit.
-	gossipPageSize = 192
-	maxBurstCount  = 64
-	sendInterval   = time.Millisecond
-	controlTimeout = 5 * time.Second
 )
 
-// gossiper spreads new member records.
-type gossiper struct {
-	*nodeContext
-	publisher    *localStatePublisher
-	confirmation *confirmationState
+// Node is what a Spreader needs of the local node.
+type Node interface {
+	GetView() *memberview.View
+	// IsAskingPromptly reports whether the request to confirm self, the node's record, is about to deliver it to the groups that it enters.
+	IsAskingPromptly(self *identity.Member) bool
+}
+
+// Spreader has the queues of one node.
+type Spreader struct {
+	client *memberrpc.Client
+	node   Node
 
 	// signal wakes runGossip, and delayedSignal does so after the delay of a distant record.
 	signal, delayedSignal sched.Signal
@@ -49,21 +56,32 @@ type gossiper struct {
 	// announcedSelf is the last record of this node that runGossip has announced.
 	announcedSelf identity.Member
 
-	queueMutex sync.Mutex // protects the fields below; it may be taken under mutex
+	queueMutex sync.Mutex // protects the fields below
 	// outbox has the records to relay to a few members, and announcements those to push to every member that they concern.
 	outbox, announcements []*identity.Member
 }
 
-// announce queues a record that this node has made, in place of any earlier one of that member.
-func (g *gossiper) announce(member *identity.Member) {
+// NewSpreader returns a Spreader that sends nothing until Start.
+func NewSpreader(client *memberrpc.Client, node Node) *Spreader {
+	return &Spreader{client: client, node: node, signal: client.Runtime.NewSignal(), delayedSignal: client.Runtime.NewSignal()}
+}
+
+// Start starts the background tasks.
+func (g *Spreader) Start() {
+	g.client.Runtime.Go(g.runGossip)
+	g.client.Runtime.Go(g.runDelayedRelays)
+}
+
+// Announce queues a record that this node has made, in place of any earlier one of that member.
+func (g *Spreader) Announce(member *identity.Member) {
 	g.queueMutex.Lock()
 	defer g.queueMutex.Unlock()
 	g.announcements = append(slices.DeleteFunc(g.announcements, func(queued *identity.Member) bool { return queued.Position() == member.Position() }), member)
 	g.signal.Notify()
 }
 
-// relay queues records that this node has received.
-func (g *gossiper) relay(members []*identity.Member, isUrgent bool) {
+// Relay queues records that this node has received.
+func (g *Spreader) Relay(members []*identity.Member, isUrgent bool) {
 	g.queueMutex.Lock()
 	defer g.queueMutex.Unlock()
 	if g.outbox = append(g.outbox, members...); isUrgent {
@@ -73,9 +91,9 @@ func (g *gossiper) relay(members []*identity.Member, isUrgent bool) {
 	}
 }
 
-func (g *gossiper) runGossip() {
+func (g *Spreader) runGossip() {
 	var nextRelayAt sched.Instant
-	for runtime, timeout := g.runtime, sched.Forever; ; {
+	for runtime, timeout := g.client.Runtime, sched.Forever; ; {
 		g.signal.Wait(timeout)
 		g.pushAnnouncements()
 		if timeout = nextRelayAt.Sub(runtime.Now()); timeout <= 0 {
@@ -87,44 +105,44 @@ func (g *gossiper) runGossip() {
 	}
 }
 
-func (g *gossiper) runDelayedRelays() {
+func (g *Spreader) runDelayedRelays() {
 	for {
 		g.delayedSignal.Wait(sched.Forever)
-		maxDelay := min(time.Duration(len(g.publisher.GetLocalState().Members)+1)*relayDelayPerMember, maxRelayDelay)
-		sched.Sleep(g.runtime, time.Duration(sched.DrawInt(g.runtime, int(maxDelay))))
+		maxDelay := min(time.Duration(len(g.node.GetView().Members)+1)*relayDelayPerMember, maxRelayDelay)
+		sched.Sleep(g.client.Runtime, time.Duration(sched.DrawInt(g.client.Runtime, int(maxDelay))))
 		g.signal.Notify()
-		sched.Sleep(g.runtime, maxDelay) // Under continuous churn, this triples the records that share a message.
+		sched.Sleep(g.client.Runtime, maxDelay) // Under continuous churn, this triples the records that share a message.
 	}
 }
 
 // takeQueued empties queue, which queueMutex protects, and returns its records.
-func (g *gossiper) takeQueued(queue *[]*identity.Member) (members []*identity.Member) {
+func (g *Spreader) takeQueued(queue *[]*identity.Member) (members []*identity.Member) {
 	g.queueMutex.Lock()
 	defer g.queueMutex.Unlock()
 	members, *queue = *queue, nil
 	return members
 }
 
-func (g *gossiper) pushAnnouncements() {
+func (g *Spreader) pushAnnouncements() {
 	announcements := g.takeQueued(&g.announcements)
 	if len(announcements) == 0 {
 		return
 	}
-	view := g.publisher.GetLocalState().View
-	targets := view.ListPanel(g.position)
-	for _, member := range announcements[:min(len(announcements), gossipFanout)] {
+	view := g.node.GetView()
+	targets := view.ListPanel(g.client.Position)
+	for _, member := range announcements[:min(len(announcements), memberrpc.SampleSize)] {
 		targets = memberview.AppendDistinct(targets, g.listConcerned(view, member)...)
 	}
-	g.pushMembers(targets, announcements)
+	g.client.PushMembers(targets, announcements)
 }
 
 // listConcerned returns the members whose groups announced may change, and that get it in no other way.
 // A step of a join concerns only those near the keys that it adds.
-func (g *gossiper) listConcerned(view *View, announced *identity.Member) (concerned []*identity.Member) {
+func (g *Spreader) listConcerned(view *memberview.View, announced *identity.Member) (concerned []*identity.Member) {
 	var added record.RangeSet
-	isSameTenure := announced.Position() == g.position && g.announcedSelf.Incarnation == announced.Incarnation && g.announcedSelf.State == identity.StateJoining
+	isSameTenure := announced.Position() == g.client.Position && g.announcedSelf.Incarnation == announced.Incarnation && g.announcedSelf.State == identity.StateJoining
 	previousReach := g.announcedSelf.Reach
-	if announced.Position() == g.position {
+	if announced.Position() == g.client.Position {
 		g.announcedSelf = *announced
 	}
 	if isSameTenure && announced.State == identity.StateJoining {
@@ -133,14 +151,14 @@ func (g *gossiper) listConcerned(view *View, announced *identity.Member) (concer
 	if len(added) == 0 {
 		concerned = view.ListRingNeighbors(announced, announcedNeighborCount)
 		if isSameTenure && announced.State == identity.StateActive && len(view.Retained.Subtract(previousReach)) == 0 {
-			return drawSample(g.runtime, concerned, maxBurstCount) // It changes no group, so it can share the messages of the relays.
+			return memberrpc.DrawSample(g.client.Runtime, concerned, memberrpc.MaxBurstCount) // It changes no group, so it can share the messages of the relays.
 		}
 		return concerned
 	}
 	var confirming []*identity.Member
 	for cell := range view.Ring.SplitCells(added) {
 		concerned = memberview.AppendDistinct(concerned, view.ListNearby(cell.Range.First, nil)...)
-		if cell.Group.Contains(g.position) && g.confirmation.isAskingPromptly(announced) {
+		if cell.Group.Contains(g.client.Position) && g.node.IsAskingPromptly(announced) {
 			confirming = memberview.AppendDistinct(confirming, view.GetMembers(cell.Group)...)
 		}
 	}
@@ -148,32 +166,32 @@ func (g *gossiper) listConcerned(view *View, announced *identity.Member) (concer
 }
 
 // relayOutbox reports whether there was any record to relay.
-func (g *gossiper) relayOutbox() bool {
+func (g *Spreader) relayOutbox() bool {
 	outbox := g.takeQueued(&g.outbox)
 	if len(outbox) == 0 {
 		return false
 	}
-	g.offerMembers(g.selectRelayTargets(g.publisher.GetLocalState().View), outbox)
+	g.offerMembers(g.selectRelayTargets(g.node.GetView()), outbox)
 	return true
 }
 
 // selectRelayTargets returns the members to offer records to. A record's origin has pushed it to its neighbors on every ring,
 // so the relays have to multiply that audience only by its ratio to the network. While that is small, fewer targets do.
-func (g *gossiper) selectRelayTargets(view *View) []*identity.Member {
+func (g *Spreader) selectRelayTargets(view *memberview.View) []*identity.Member {
 	announcedCount := 2 * announcedNeighborCount * view.Ring.GetRingCount()
-	randomCount, neighbors := min(len(view.Members)/announcedCount+1, gossipFanout), view.ListNeighbors(g.position, 1)
-	if randomCount < gossipFanout && len(neighbors) > 0 && !g.client.GetHealth(neighbors[0]).IsStalled {
+	randomCount, neighbors := min(len(view.Members)/announcedCount+1, memberrpc.SampleSize), view.ListNeighbors(g.client.Position, 1)
+	if randomCount < memberrpc.SampleSize && len(neighbors) > 0 && !g.client.GetHealth(neighbors[0]).IsStalled {
 		neighbors = neighbors[:1] // The successors alone form a cycle through all members.
 	}
-	return memberview.AppendDistinct(g.drawResponsive(view.ListPanel(g.position), randomCount), neighbors...)
+	return memberview.AppendDistinct(g.client.DrawResponsive(view.ListPanel(g.client.Position), randomCount), neighbors...)
 }
 
 // AnnounceSelf repeats TryAnnounceSelf until a member has saved the node's record, for at most 2 departure timeouts.
 // A leaver whose departure nobody has is evicted, and then counts as a holder that may return.
-func (g *gossiper) AnnounceSelf() {
-	for deadline := g.runtime.Now().Add(2 * g.network.DepartureTimeout()); !g.TryAnnounceSelf(); sched.Sleep(g.runtime, time.Second) {
-		if g.runtime.Now() >= deadline {
-			g.logger.Warn("no member has confirmed the departure, so the network may evict this node instead")
+func (g *Spreader) AnnounceSelf() {
+	for deadline := g.client.Runtime.Now().Add(2 * g.client.Network.DepartureTimeout()); !g.TryAnnounceSelf(); sched.Sleep(g.client.Runtime, time.Second) {
+		if g.client.Runtime.Now() >= deadline {
+			g.client.Logger.Warn("no member has confirmed the departure, so the network may evict this node instead")
 			return
 		}
 	}
@@ -181,14 +199,14 @@ func (g *gossiper) AnnounceSelf() {
 
 // TryAnnounceSelf pushes the node's record to its panel, waits until they have saved it or stalled, and reports whether any has saved it.
 // If a restart of the whole network forgot a departure, the member would count as silent in every panel.
-func (g *gossiper) TryAnnounceSelf() (isSaved bool) {
-	view := g.publisher.GetLocalState().View
-	fanout := g.client.NewFanout(transport.ClassControl, controlTimeout)
-	for _, member := range view.ListPanel(g.position) {
+func (g *Spreader) TryAnnounceSelf() (isSaved bool) {
+	view := g.node.GetView()
+	fanout := g.client.NewFanout(transport.ClassControl, memberrpc.Timeout)
+	for _, member := range view.ListPanel(g.client.Position) {
 		fanout.Send(member, wire.Encode(wire.MethodGossip, &wire.Gossip{Members: []identity.Member{*view.Self}, IsSaveRequired: true}))
 	}
 	for {
-		reply, ok := fanout.ReceiveUnlessStalled(controlTimeout)
+		reply, ok := fanout.ReceiveUnlessStalled(memberrpc.Timeout)
 		if !ok {
 			return isSaved
 		}

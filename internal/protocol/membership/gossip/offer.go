@@ -1,4 +1,4 @@
-package membership
+package gossip
 
 import (
 	"math"
@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 )
 
@@ -18,8 +19,8 @@ import (
 const (
 	// recentRecordCount covers 10 minutes of records at 40,000 members.
 	recentRecordCount = 2048
-	// offerTimeout is how long a node waits for a requested record before it accepts another offer, or asks another peer.
-	offerTimeout = time.Second
+	// OfferTimeout is how long a node waits for a requested record before it accepts another offer, or asks another peer.
+	OfferTimeout = time.Second
 )
 
 // recentRecords has, for the latest recentRecordCount to twice as many records, the time from which an offer is accepted.
@@ -36,15 +37,17 @@ func (r *recentRecords) refuseUntil(id wire.Version, until sched.Instant) {
 	r.current[id] = until
 }
 
-// noteReceived refuses all later offers of member.
-func (r *recentRecords) noteReceived(member *identity.Member) {
+// NoteReceived refuses all later offers of member.
+func (g *Spreader) NoteReceived(member *identity.Member) {
+	r := &g.recent
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.refuseUntil(membertable.ComputeRecordID(member), math.MaxInt64)
 }
 
-// acceptOffers returns those of offered that the node has neither received nor just requested.
-func (r *recentRecords) acceptOffers(offered []wire.Version, now sched.Instant, timeout time.Duration) (requested []wire.Version) {
+// AcceptOffers returns those of offered that the node has neither received nor just requested.
+func (g *Spreader) AcceptOffers(offered []wire.Version) (requested []wire.Version) {
+	r, now, timeout := &g.recent, g.client.Runtime.Now(), g.GetOfferTimeout()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, id := range offered {
@@ -56,12 +59,13 @@ func (r *recentRecords) acceptOffers(offered []wire.Version, now sched.Instant, 
 	return requested
 }
 
-func (g *gossiper) getOfferTimeout() time.Duration {
-	return min(offerTimeout+g.client.GetRetryDelay(), controlTimeout)
+// GetOfferTimeout returns OfferTimeout, extended by the current congestion.
+func (g *Spreader) GetOfferTimeout() time.Duration {
+	return min(OfferTimeout+g.client.GetRetryDelay(), memberrpc.Timeout)
 }
 
-// selectRequested returns those of offered that reply requests.
-func selectRequested(offered []*identity.Member, reply *wire.Gossip) []*identity.Member {
+// SelectRequested returns those of offered that reply requests.
+func SelectRequested(offered []*identity.Member, reply *wire.Gossip) []*identity.Member {
 	if len(reply.Requested) == 0 {
 		return nil
 	}
@@ -71,18 +75,18 @@ func selectRequested(offered []*identity.Member, reply *wire.Gossip) []*identity
 }
 
 // offerMembers sends each of targets those of members that it requests. It never blocks.
-func (g *gossiper) offerMembers(targets, members []*identity.Member) {
-	for page := range slices.Chunk(members, gossipPageSize) {
+func (g *Spreader) offerMembers(targets, members []*identity.Member) {
+	for page := range slices.Chunk(members, memberrpc.PageSize) {
 		offer := wire.Gossip{Offered: make([]wire.Version, len(page))}
 		for index, member := range page {
 			offer.Offered[index] = membertable.ComputeRecordID(member)
 		}
-		fanout := g.client.NewFanout(transport.ClassControl, controlTimeout)
+		fanout := g.client.NewFanout(transport.ClassControl, memberrpc.Timeout)
 		fanout.Observe = func(message rpc.Reply) {
 			if reply, _ := rpc.Decode[wire.Gossip](message); reply != nil {
-				g.pushMembers([]*identity.Member{message.Peer}, selectRequested(page, reply))
+				g.client.PushMembers([]*identity.Member{message.Peer}, SelectRequested(page, reply))
 			}
 		}
-		g.sendToAll(fanout, targets, wire.Encode(wire.MethodGossip, &offer))
+		g.client.SendToAll(fanout, targets, wire.Encode(wire.MethodGossip, &offer))
 	}
 }

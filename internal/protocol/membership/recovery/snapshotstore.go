@@ -1,4 +1,4 @@
-package membership
+package recovery
 
 import (
 	"errors"
@@ -11,15 +11,24 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 )
 
-// snapshotStore keeps the node's latest snapshot in a file, and serves it to peers. Calls of load and save must not overlap.
-type snapshotStore struct {
+// SnapshotStore keeps the node's latest snapshot in a file, and serves it to peers. Calls of Load and Save must not overlap.
+type SnapshotStore struct {
 	file *statefile.File
 	// header is that of the file, or nil.
 	header atomic.Pointer[identity.SnapshotHeader]
 }
 
-// load returns nil for a missing file.
-func (s *snapshotStore) load(authority identity.PublicKey) (*identity.Snapshot, error) {
+// NewSnapshotStore returns the store of file.
+func NewSnapshotStore(file *statefile.File) *SnapshotStore { return &SnapshotStore{file: file} }
+
+// Has reports whether the stored snapshot is that with header.
+func (s *SnapshotStore) Has(header identity.SnapshotHeader) bool {
+	saved := s.header.Load()
+	return saved != nil && *saved == header
+}
+
+// Load returns nil for a missing file.
+func (s *SnapshotStore) Load(authority identity.PublicKey) (*identity.Snapshot, error) {
 	content, err := s.file.Read()
 	if err != nil || content == nil {
 		return nil, err
@@ -31,8 +40,8 @@ func (s *snapshotStore) load(authority identity.PublicKey) (*identity.Snapshot, 
 	return snapshot, err
 }
 
-// save durably stores content, which has header. After an error the file has either that or the previous snapshot.
-func (s *snapshotStore) save(header identity.SnapshotHeader, content []byte) error {
+// Save durably stores content, which has header. After an error the file has either that or the previous snapshot.
+func (s *SnapshotStore) Save(header identity.SnapshotHeader, content []byte) error {
 	err := s.file.ReplaceContent(content)
 	if err == nil {
 		s.header.Store(&header)
@@ -40,16 +49,16 @@ func (s *snapshotStore) save(header identity.SnapshotHeader, content []byte) err
 	return err
 }
 
-// encodeHeader returns nil without a snapshot.
-func (s *snapshotStore) encodeHeader() []byte {
+// EncodeHeader returns nil without a snapshot.
+func (s *SnapshotStore) EncodeHeader() []byte {
 	if header := s.header.Load(); header != nil {
 		return header.Encode()
 	}
 	return nil
 }
 
-// handleGetSnapshot answers wire.MethodGetSnapshot.
-func (s *snapshotStore) handleGetSnapshot(request *wire.GetSnapshot) transport.Message {
+// HandleGetSnapshot answers wire.MethodGetSnapshot.
+func (s *SnapshotStore) HandleGetSnapshot(request *wire.GetSnapshot) transport.Message {
 	file, err := s.file.Open()
 	if err != nil {
 		return wire.StatusNotHeld.NewReply()

@@ -1,4 +1,4 @@
-package membership
+package exchange
 
 import (
 	"slices"
@@ -8,19 +8,22 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
 const (
-	// maxUnrequestedCount records cost about as much as the calls that would show which of them the peer needs.
-	maxUnrequestedCount = 16
+	// MaxUnrequestedCount records cost about as much as the calls that would show which of them the peer needs.
+	MaxUnrequestedCount = 16
 	// maxClaimWaitCount bounds the waits of a fetch for other exchanges, whose peers may be slow or return records that the node rejects.
 	maxClaimWaitCount = 2
 )
 
 // exchangeRun is one exchange of tables with peer. Its methods return false if peer has not answered.
 type exchangeRun struct {
-	*tableExchanger
+	*Exchanger
 	peer *identity.Member
 	// isShared has the IDs of the records that peer has listed, or has been sent or offered.
 	isShared map[wire.Version]bool
@@ -30,24 +33,20 @@ type exchangeRun struct {
 	disputed []*identity.Member
 }
 
-// exchangeRecords is exchangeTables, and also returns the evictions from peer whose members are still present in the table.
-func (e *tableExchanger) exchangeRecords(peer *identity.Member) (disputed []*identity.Member, isComplete bool) {
-	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: e.directory.getDigests()})
-	difference, _ := rpc.Decode[wire.CompareMembersReply](e.client.Call(peer, transport.ClassControl, request, controlTimeout))
+// exchangeRecords is ExchangeTables, and also returns the evictions from peer whose members are still present in the table.
+func (e *Exchanger) exchangeRecords(peer *identity.Member) (disputed []*identity.Member, isComplete bool) {
+	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: e.table.GetDigests()})
+	difference, _ := rpc.Decode[wire.CompareMembersReply](e.client.Call(peer, transport.ClassControl, request, memberrpc.Timeout))
 	if difference == nil || len(difference.Buckets) > wire.BucketCount {
 		return nil, false
 	}
-	run := exchangeRun{tableExchanger: e, peer: peer, isShared: make(map[wire.Version]bool, len(difference.Versions))}
+	run := exchangeRun{Exchanger: e, peer: peer, isShared: make(map[wire.Version]bool, len(difference.Versions))}
 	for _, version := range difference.Versions {
 		run.isShared[version] = true
 	}
-	for _, known := range e.directory.listEntries(difference.Buckets) {
-		if !run.isShared[known.Version] {
-			run.outgoing = append(run.outgoing, known.Member)
-		}
-	}
+	run.outgoing = e.table.ListUnshared(difference.Buckets, run.isShared)
 	missing := run.selectMissing(slices.Compact(slices.Sorted(slices.Values(difference.Versions))))
-	if len(missing) > gossipPageSize {
+	if len(missing) > memberrpc.PageSize {
 		newer, isDownloaded := e.downloadRecords(peer, slices.Clone(missing))
 		if !isDownloaded {
 			return nil, false
@@ -63,20 +62,11 @@ func (e *tableExchanger) exchangeRecords(peer *identity.Member) (disputed []*ide
 	return run.disputed, true
 }
 
-// selectMissing removes the versions of the table from versions, and those that it supersedes. Their successors become outgoing.
+// selectMissing is Table.SelectMissing. The successors become outgoing.
 func (r *exchangeRun) selectMissing(versions []wire.Version) []wire.Version {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return slices.DeleteFunc(versions, func(version wire.Version) bool {
-		if r.directory.table.FindVersion(version) != nil {
-			return true
-		}
-		successor := r.directory.table.FindSuccessor(version)
-		if successor != nil {
-			r.outgoing = append(r.outgoing, successor)
-		}
-		return successor != nil
-	})
+	missing, successors := r.table.SelectMissing(versions)
+	r.outgoing = append(r.outgoing, successors...)
+	return missing
 }
 
 func (r *exchangeRun) addOutgoing(members []identity.Member) {
@@ -89,7 +79,7 @@ func (r *exchangeRun) addOutgoing(members []identity.Member) {
 func (r *exchangeRun) compactOutgoing() {
 	isListed := map[placement.Position]bool{}
 	r.outgoing = slices.DeleteFunc(r.outgoing, func(member *identity.Member) bool {
-		known := r.directory.FindMember(member.Position())
+		known := r.table.FindMember(member.Position())
 		if known == nil || identity.CompareMembers(member, known) < 0 || isListed[member.Position()] || r.isShared[membertable.ComputeRecordID(member)] {
 			return true
 		}
@@ -102,10 +92,10 @@ func (r *exchangeRun) compactOutgoing() {
 // which a peer accepts even if it does not have the node as a member. Such a peer accepts no other record before the node's own, so that is first.
 func (r *exchangeRun) takeUnrequested() (taken []*identity.Member) {
 	r.compactOutgoing()
-	isFew := len(r.outgoing) <= maxUnrequestedCount
+	isFew := len(r.outgoing) <= MaxUnrequestedCount
 	r.outgoing = slices.DeleteFunc(r.outgoing, func(member *identity.Member) bool {
 		switch {
-		case member.Position() == r.position:
+		case member.Position() == r.client.Position:
 			taken = slices.Insert(taken, 0, member)
 		case isFew || member.State == identity.StateRevoked:
 			taken = append(taken, member)
@@ -118,10 +108,10 @@ func (r *exchangeRun) takeUnrequested() (taken []*identity.Member) {
 	return taken
 }
 
-// fetchRecords pushes pushed, and requests those of versions, which are at most gossipPageSize, that no other exchange supplies.
+// fetchRecords pushes pushed, and requests those of versions, which are at most memberrpc.PageSize, that no other exchange supplies.
 func (r *exchangeRun) fetchRecords(versions []wire.Version, pushed []*identity.Member) bool {
 	for range maxClaimWaitCount {
-		own, others := r.claims.claimVersions(versions, r.gossip.getOfferTimeout())
+		own, others := r.claims.claimVersions(versions, r.gossip.GetOfferTimeout())
 		isAnswered := r.transferRecords(own.versions, pushed)
 		if r.claims.releaseClaim(own); !isAnswered || len(others) == 0 {
 			return isAnswered
@@ -132,21 +122,20 @@ func (r *exchangeRun) fetchRecords(versions []wire.Version, pushed []*identity.M
 	return r.transferRecords(versions, nil)
 }
 
-// transferRecords pushes pushed, requests requested, which are at most gossipPageSize, and merges the replies.
+// transferRecords pushes pushed, requests requested, which are at most memberrpc.PageSize, and merges the replies.
 func (r *exchangeRun) transferRecords(requested []wire.Version, pushed []*identity.Member) bool {
 	for len(pushed)+len(requested) > 0 {
-		page := wire.Gossip{Members: copyMembers(pushed[:min(len(pushed), gossipPageSize)]), Requested: requested}
+		page := wire.Gossip{Members: memberrpc.CopyMembers(pushed[:min(len(pushed), memberrpc.PageSize)]), Requested: requested}
 		pushed, requested = pushed[len(page.Members):], nil
 		reply := r.callGossip(&page)
 		if reply == nil {
 			return false
 		}
-		newer, _ := r.merger.merge(reply.Members, originPulled, r.peer)
-		r.addOutgoing(newer)
+		r.addOutgoing(r.node.MergePulled(reply.Members, r.peer))
 		for index := range reply.Members {
 			member := &reply.Members[index]
 			if r.isShared[membertable.ComputeRecordID(member)] = true; r.isPendingEviction(member) {
-				r.disputed = replaceMember(r.disputed, member)
+				r.disputed = memberview.ReplaceMember(r.disputed, member)
 			}
 		}
 	}
@@ -154,7 +143,7 @@ func (r *exchangeRun) transferRecords(requested []wire.Version, pushed []*identi
 }
 
 func (r *exchangeRun) callGossip(request *wire.Gossip) *wire.Gossip {
-	reply, _ := rpc.Decode[wire.Gossip](r.client.Call(r.peer, transport.ClassControl, wire.Encode(wire.MethodGossip, request), controlTimeout))
+	reply, _ := rpc.Decode[wire.Gossip](r.client.Call(r.peer, transport.ClassControl, wire.Encode(wire.MethodGossip, request), memberrpc.Timeout))
 	return reply
 }
 
@@ -166,7 +155,7 @@ func (r *exchangeRun) sendOutgoing() bool {
 	if r.outgoing = nil; !r.transferRecords(nil, pushed) {
 		return false
 	}
-	for page := range slices.Chunk(offered, gossipPageSize) {
+	for page := range slices.Chunk(offered, memberrpc.PageSize) {
 		if !r.fetchTombstones(page) || !r.offerRecords(page) {
 			return false
 		}
@@ -182,7 +171,7 @@ func (r *exchangeRun) fetchTombstones(members []*identity.Member) bool {
 		for index, member := range page {
 			positions[index] = member.Position()
 		}
-		versions, ok := r.requestVersions(r.peer, positions)
+		versions, ok := r.client.RequestVersions(r.peer, positions)
 		if !ok {
 			return false
 		}
@@ -191,11 +180,11 @@ func (r *exchangeRun) fetchTombstones(members []*identity.Member) bool {
 	return r.fetchRecords(r.selectMissing(unlisted), nil)
 }
 
-// offerRecords pushes those of members, which are at most gossipPageSize, that are still in the table and that peer requests.
+// offerRecords pushes those of members, which are at most memberrpc.PageSize, that are still in the table and that peer requests.
 func (r *exchangeRun) offerRecords(members []*identity.Member) bool {
 	var offer wire.Gossip
 	for _, member := range members {
-		if known := r.directory.FindMember(member.Position()); known != nil && identity.CompareMembers(member, known) == 0 {
+		if known := r.table.FindMember(member.Position()); known != nil && identity.CompareMembers(member, known) == 0 {
 			id := membertable.ComputeRecordID(member)
 			offer.Offered, r.isShared[id] = append(offer.Offered, id), true
 		}
@@ -204,5 +193,5 @@ func (r *exchangeRun) offerRecords(members []*identity.Member) bool {
 		return true
 	}
 	reply := r.callGossip(&offer)
-	return reply != nil && r.transferRecords(nil, selectRequested(members, reply))
+	return reply != nil && r.transferRecords(nil, gossip.SelectRequested(members, reply))
 }

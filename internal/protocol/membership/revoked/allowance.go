@@ -1,4 +1,4 @@
-package membership
+package revoked
 
 import (
 	"errors"
@@ -17,9 +17,9 @@ const allowanceStepCount = 64
 // ErrAllowanceUsed means that a revoked key may hand over no more records.
 var ErrAllowanceUsed = errors.New("the revoked key has used its allowance")
 
-// HandOverAllowances limits what each revoked key can store on this disk, across restarts. It has a file of its own,
+// Allowances limits what each revoked key can store on this disk, across restarts. It has a file of its own,
 // which the operator deletes to renew the allowances.
-type HandOverAllowances struct {
+type Allowances struct {
 	logger *slog.Logger
 
 	mutex sched.Mutex // protects the fields below
@@ -30,9 +30,10 @@ type HandOverAllowances struct {
 	isLogged  map[identity.PublicKey]bool
 }
 
-func loadAllowances(config Config) (*HandOverAllowances, error) {
-	a := &HandOverAllowances{
-		logger: config.Logger, mutex: sched.NewMutex(config.Runtime), file: newStateFile(config, "hand-over"),
+// LoadAllowances returns the allowances that file has.
+func LoadAllowances(runtime sched.Runtime, logger *slog.Logger, file *statefile.File) (*Allowances, error) {
+	a := &Allowances{
+		logger: logger, mutex: sched.NewMutex(runtime), file: file,
 		usedBytes: map[identity.PublicKey]int64{}, isLogged: map[identity.PublicKey]bool{},
 	}
 	state, err := a.file.LoadState()
@@ -49,7 +50,7 @@ func loadAllowances(config Config) (*HandOverAllowances, error) {
 }
 
 // ChargeBytes durably counts byteCount against publicKey. It returns ErrAllowanceUsed if the sum would exceed limit.
-func (a *HandOverAllowances) ChargeBytes(publicKey identity.PublicKey, byteCount, limit int64) error {
+func (a *Allowances) ChargeBytes(publicKey identity.PublicKey, byteCount, limit int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	usedBytes := a.usedBytes[publicKey] + byteCount
@@ -74,7 +75,7 @@ func (a *HandOverAllowances) ChargeBytes(publicKey identity.PublicKey, byteCount
 }
 
 // RefundBytes undoes a ChargeBytes for a record that was not stored.
-func (a *HandOverAllowances) RefundBytes(publicKey identity.PublicKey, byteCount int64) {
+func (a *Allowances) RefundBytes(publicKey identity.PublicKey, byteCount int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.usedBytes[publicKey] -= byteCount

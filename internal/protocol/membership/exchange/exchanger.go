@@ -1,0 +1,167 @@
+// Package exchange reconciles the member table with that of a peer, in both directions.
+//
+// Invariants:
+//   - After a complete exchange, the node has been given each record that the peer had at its start, or a later one. Of the tombstones,
+//     it gets only those that supersede a record of its own; package catchup copies the rest.
+//   - It stores no record itself. Node verifies each one.
+//   - Concurrent exchanges request each record once, unless a peer is slow.
+package exchange
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+)
+
+// Table is the member table. Its methods are safe for concurrent use, and return nil for a record that it lacks.
+type Table interface {
+	FindMember(placement.Position) *identity.Member
+	// FindByVersion returns the record with a version, or one that has recently superseded it.
+	FindByVersion(wire.Version) *identity.Member
+	ListMembers() []*identity.Member
+	GetDigests() [wire.BucketCount]wire.Version
+	// ListUnshared returns the records of buckets, other than tombstones, whose versions are not in isShared.
+	ListUnshared(buckets []uint8, isShared map[wire.Version]bool) []*identity.Member
+	// SelectMissing removes the versions of the table from versions, and those that it supersedes, whose successors it returns.
+	SelectMissing(versions []wire.Version) (missing []wire.Version, successors []*identity.Member)
+}
+
+// Node verifies and stores what an exchange receives.
+type Node interface {
+	GetView() *memberview.View
+	// RefreshView returns once the view has every stored record.
+	RefreshView() *memberview.View
+	// MergePulled stores the valid records among members, a reply of peer, and returns the known records that supersede any.
+	MergePulled(members []identity.Member, peer *identity.Member) (newer []identity.Member)
+	// VerifyPulled and StorePulled are the two steps of MergePulled.
+	VerifyPulled(members []identity.Member, peer *identity.Member) (accepted []*identity.Member, newer []identity.Member)
+	StorePulled(accepted []*identity.Member)
+}
+
+// Exchanger runs the exchanges of one node.
+type Exchanger struct {
+	client *memberrpc.Client
+	table  Table
+	node   Node
+	gossip *gossip.Spreader
+
+	// downloadMutex keeps exchanges with several peers from fetching the same records.
+	downloadMutex sched.Mutex
+	claims        fetchClaims
+
+	exchangesMutex sync.Mutex // protects exchanges
+	// exchanges has, for each exchange of tables in progress, the tasks that wait for it.
+	exchanges map[identity.PublicKey][]*exchangeWaiter
+}
+
+// NewExchanger returns an Exchanger. It does not request the records that spreader has just requested.
+func NewExchanger(client *memberrpc.Client, table Table, node Node, spreader *gossip.Spreader) *Exchanger {
+	return &Exchanger{
+		client: client, table: table, node: node, gossip: spreader,
+		downloadMutex: sched.NewMutex(client.Runtime), exchanges: map[identity.PublicKey][]*exchangeWaiter{},
+		claims: fetchClaims{runtime: client.Runtime, byVersion: map[wire.Version]*fetchClaim{}},
+	}
+}
+
+// exchangeWaiter has the result of ExchangeTables once done has been notified.
+type exchangeWaiter struct {
+	done       sched.Signal
+	isComplete bool
+}
+
+// SyncTable exchanges member records with peer in both directions, or joins an exchange that is in progress.
+// The returned signal is notified when the exchange has ended. SyncTable never blocks.
+func (e *Exchanger) SyncTable(peer *identity.Member) sched.Signal {
+	return e.startExchange(peer).done
+}
+
+// SyncTableAndWait is SyncTable, and returns the result of ExchangeTables.
+func (e *Exchanger) SyncTableAndWait(peer *identity.Member) bool {
+	waiter := e.startExchange(peer)
+	waiter.done.Wait(sched.Forever)
+	return waiter.isComplete
+}
+
+func (e *Exchanger) startExchange(peer *identity.Member) *exchangeWaiter {
+	added, publicKey := &exchangeWaiter{done: e.client.Runtime.NewSignal()}, peer.Certificate.PublicKey
+	e.exchangesMutex.Lock()
+	defer e.exchangesMutex.Unlock()
+	if e.exchanges[publicKey] = append(e.exchanges[publicKey], added); len(e.exchanges[publicKey]) == 1 {
+		e.client.Runtime.Go(func() {
+			isComplete := e.ExchangeTables(peer)
+			e.node.RefreshView()
+			e.exchangesMutex.Lock()
+			defer e.exchangesMutex.Unlock()
+			for _, waiter := range e.exchanges[publicKey] {
+				waiter.isComplete = isComplete
+				waiter.done.Notify()
+			}
+			delete(e.exchanges, publicKey)
+		})
+	}
+	return added
+}
+
+// SyncTableOnMismatch calls SyncTable if reply shows that the peer's table differs, and returns nil otherwise.
+func (e *Exchanger) SyncTableOnMismatch(reply rpc.Reply) sched.Signal {
+	if status := reply.GetStatus(); status != wire.StatusViewMismatch && status != wire.StatusUnknownPeer {
+		return nil
+	}
+	return e.SyncTable(reply.Peer)
+}
+
+// ExchangeTables runs an exchange that begins after the call, and reports whether peer has answered every request.
+func (e *Exchanger) ExchangeTables(peer *identity.Member) bool {
+	_, isComplete := e.exchangeRecords(peer)
+	return isComplete
+}
+
+// isPendingEviction reports whether member is an eviction that would supersede a present member of the table.
+func (e *Exchanger) isPendingEviction(member *identity.Member) bool {
+	if len(member.Evictions) == 0 {
+		return false
+	}
+	known := e.table.FindMember(member.Position())
+	return known != nil && known.IsPresent() && identity.CompareMembers(member, known) > 0
+}
+
+// AcceptOffers returns those of offered that the node neither has nor awaits from another peer.
+func (e *Exchanger) AcceptOffers(offered []wire.Version) []wire.Version {
+	if len(offered) == 0 {
+		return nil
+	}
+	missing := slices.DeleteFunc(offered, func(id wire.Version) bool { return e.table.FindByVersion(id) != nil || e.claims.isClaimed(id) })
+	return e.gossip.AcceptOffers(missing)
+}
+
+// AppendRequested appends the records with the requested versions to members, the other records of a reply.
+func (e *Exchanger) AppendRequested(members []identity.Member, requested []wire.Version) []identity.Member {
+	newerCount := len(members)
+	for _, version := range slices.Compact(slices.Sorted(slices.Values(requested))) {
+		// The reply already has the records that supersede pushed ones.
+		if known := e.table.FindByVersion(version); known != nil && !slices.ContainsFunc(members[:newerCount], func(newer identity.Member) bool {
+			return newer.Signature == known.Signature && identity.CompareMembers(&newer, known) == 0
+		}) {
+			members = append(members, *known)
+		}
+	}
+	return members
+}
+
+// intervalPerMember bounds how long a missed gossip message stays unrepaired, up to half a lease.
+// In a large network some record is always in flight, so the digests differ in every round of heartbeats.
+const intervalPerMember = 5 * time.Millisecond
+
+// GetInterval returns the least time between two exchanges that only differing digests cause.
+func GetInterval(network *identity.Network, view *memberview.View) time.Duration {
+	return min(time.Duration(len(view.Members))*intervalPerMember, network.LeaseDuration()/2)
+}
