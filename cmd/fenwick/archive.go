@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -24,6 +26,14 @@ func bindArchiveCommand(command *cobra.Command, run func(gateway *client.Client,
 		return run(gateway, archive.Console{Stdout: command.OutOrStdout(), Stderr: command.ErrOrStderr()}, arguments)
 	}
 	return command
+}
+
+// requireFlag fails if the flag name is given without the flag required.
+func requireFlag(command *cobra.Command, name, required string) error {
+	if command.Flags().Changed(name) && !command.Flags().Changed(required) {
+		return fmt.Errorf("--%s needs --%s", name, required)
+	}
+	return nil
 }
 
 func addUploadFlags(command *cobra.Command, options *archive.UploadOptions) {
@@ -103,13 +113,16 @@ Exit status: 0 if every record has --min-copies, 1 otherwise.`,
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "import --gateway URL [--parent CID] [--car] PATH",
+		Use:   "import --gateway URL [--parent CID] [--into CID[/PATH]] [--car] PATH",
 		Short: "Store a directory or a file of any size and print its CID",
 		Long: `Store PATH as UnixFS blocks, with the same CID as "ipfs add -r --hidden --cid-version=1". "-" is stdin.
 The CID is printed once every block is saved. A rerun skips the saved blocks.
-With --car, PATH is a CAR file, whose blocks are verified and stored as they are. Its roots are printed.`,
-		Example: "  fenwick import --gateway URL --parent \"$(cat yesterday.cid)\" filings > today.cid",
-		Args:    cobra.ExactArgs(1),
+With --car, PATH is a CAR file, whose blocks are verified and stored as they are. Its roots are printed.
+With --into, the CID is that of the stored tree with PATH inserted. A directory is merged with an existing one, and its files replace
+those of the same name. A file goes into an existing directory, or one that ends with "/", under its own name.`,
+		Example: `  fenwick import --gateway URL --parent "$(cat yesterday.cid)" filings > today.cid
+  fenwick import --gateway URL --into "$(cat yesterday.cid)/2027/01/10" tonight > today.cid`,
+		Args: cobra.ExactArgs(1),
 	}
 	var options archive.ImportOptions
 	addUploadFlags(command, &options.UploadOptions)
@@ -120,7 +133,14 @@ With --car, PATH is a CAR file, whose blocks are verified and stored as they are
 	command.MarkFlagsMutuallyExclusive("parent", "force")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, `include entries whose name starts with "."; --hidden=false leaves them out`)
 	command.Flags().StringVar(&options.ManifestPath, "manifest", "", "write the blocks' keys to `FILE`, for \"fenwick check\"; it replaces only an earlier such list")
-	return bindDepositCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
+	command.Flags().StringVar(&options.Into, "into", "", "insert PATH at this `CID[/PATH]` of a stored tree, and print the new root")
+	command.Flags().BoolVar(&options.Replaces, "replace", false, "with --into, drop the existing entry instead of merging with it")
+	command.MarkFlagsMutuallyExclusive("into", "car")
+	command.MarkFlagsMutuallyExclusive("into", "manifest")
+	return bindTreeCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
+		if err := requireFlag(command, "replace", "into"); err != nil {
+			return err
+		}
 		options.SkipHidden = !*includesHidden
 		return archive.Import(command.Context(), gateway, console, arguments[0], options)
 	})
@@ -128,16 +148,26 @@ With --car, PATH is a CAR file, whose blocks are verified and stored as they are
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "export --gateway URL [--car] CID[/PATH] [-o OUTPUT]",
+		Use:   "export --gateway URL [--car] CID[/PATH] [-o OUTPUT] [--update OLD]",
 		Short: "Write an imported directory or file, verifying every block",
 		Long: `Write an imported directory or file, verifying every block. A rerun resumes: it skips the files that have the right content,
-and continues a large one. Existing files are never replaced.`,
-		Args: cobra.ExactArgs(1),
+and continues a large one. Existing files are never replaced, except with --update: that replaces or removes those
+that still have the content of OLD. Files that neither tree has are kept.`,
+		Example: "  fenwick export --gateway URL \"$(cat today.cid)\" -o mirror --update \"$(cat yesterday.cid)\"",
+		Args:    cobra.ExactArgs(1),
 	}
 	outputPath := command.Flags().StringP("output", "o", "", "`OUTPUT` path, or \"-\" for stdout (default: the argument's last component)")
 	isCAR := command.Flags().Bool("car", false, "write the blocks as one CAR file of version 1")
+	var options archive.UpdateOptions
+	command.Flags().StringVar(&options.OldSource, "update", "", "OUTPUT has an export of the tree `OLD`, a CID[/PATH]")
+	command.Flags().BoolVar(&options.SkipsUnchanged, "changes-only", false, "with --update, do not verify or restore the files that both trees have")
+	command.MarkFlagsMutuallyExclusive("update", "car")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
-		if *isCAR {
+		if err := requireFlag(command, "changes-only", "update"); err != nil {
+			return err
+		} else if command.Flags().Changed("update") {
+			return archive.UpdateExport(command.Context(), gateway, console, arguments[0], *outputPath, options)
+		} else if *isCAR {
 			return archive.ExportCAR(command.Context(), gateway, console, arguments[0], *outputPath)
 		}
 		return archive.Export(command.Context(), gateway, console, arguments[0], *outputPath)

@@ -18,11 +18,27 @@ func addReceiptFlags(command *cobra.Command) *archive.ReceiptOptions {
 
 // bindDepositCommand is bindArchiveCommand with the flag --receipt, for a command that prints a manifest or a CID.
 func bindDepositCommand(command *cobra.Command, run func(*client.Client, archive.Console, []string) error) *cobra.Command {
+	return bindReceiptFlags(command, addReceiptFlags(command), run)
+}
+
+// bindTreeCommand is bindDepositCommand with the flag --parent-receipt, for a command that prints a CID.
+func bindTreeCommand(command *cobra.Command, run func(*client.Client, archive.Console, []string) error) *cobra.Command {
 	options := addReceiptFlags(command)
+	addParentReceiptFlag(command, options)
+	return bindReceiptFlags(command, options, run)
+}
+
+func addParentReceiptFlag(command *cobra.Command, options *archive.ReceiptOptions) {
+	command.Flags().StringVar(&options.ParentPath, "parent-receipt", "", "cover only the blocks that are new since the tree of the receipt `FILE`; keep both")
+}
+
+func bindReceiptFlags(command *cobra.Command, options *archive.ReceiptOptions, run func(*client.Client, archive.Console, []string) error) *cobra.Command {
 	command.Flags().StringVar(&options.Path, "receipt", "", "write the holders' dated signatures to the new `FILE`, for \"fenwick receipt verify\"")
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
 		deposit := func(console archive.Console) error { return run(gateway, console, arguments) }
-		if options.Path == "" {
+		if err := requireFlag(command, "parent-receipt", "receipt"); err != nil {
+			return err
+		} else if options.Path == "" {
 			return deposit(console)
 		}
 		return archive.DepositWithReceipt(command.Context(), gateway, console, *options, deposit)
@@ -42,6 +58,7 @@ func newReceiptCreateCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	options := addReceiptFlags(command)
+	addParentReceiptFlag(command, options)
 	command.Flags().StringVarP(&options.Path, "output", "o", "", "the new `RECEIPT` file")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return bindArchiveCommand(command, func(gateway *client.Client, console archive.Console, arguments []string) error {
@@ -63,6 +80,7 @@ Exit status: 0 if the whole receipt is valid, is notarized and covers every --fi
 	var options archive.VerifyReceiptOptions
 	networkPath := command.Flags().String("network", "", "the trusted network `FILE`")
 	cobra.CheckErr(command.MarkFlagRequired("network"))
+	command.Flags().StringArrayVar(&options.ParentPaths, "parent-receipt", nil, "an earlier receipt at `PATH`, or a directory of them, for a receipt that covers only new blocks")
 	command.Flags().StringArrayVar(&options.LocalPaths, "file", nil, "a file or directory at `PATH` that the receipt must cover")
 	command.Flags().BoolVar(&options.AllowsUnnotarized, "allow-unnotarized", false, "accept signatures without a notary's, which any 5 past or present members could have made")
 	includesHidden := command.Flags().BoolP("hidden", "H", true, "for a tree, the value that \"fenwick import\" had")

@@ -14,7 +14,7 @@ func init() {
 		{"the holders date a notarized receipt", detectInVerifier, []edit{{verifier, "max(verdict.SavedBy.Unix(),", "min(verdict.SavedBy.Unix(),"}}},
 		{"a countersignature is not verified", detectInVerifier, []edit{{verifier, "if !claim.Verify(", "if false && !claim.Verify("}}},
 		{"a raw block hides the content of its key", detectByTest("cli/archive", "TestReceiptOfATreeWithAFileThatEqualsADirectoryBlock"), []edit{
-			{file, "!isListed || len(item.Block) > 0", "!isListed || true"},
+			{file, "cmp.Compare(len(f.Records[index].block), len(item.block))", "-1"},
 		}},
 		{"only the first root is verified", detectByTest("cli/archive", "TestEveryKindOfRootGetsAReceipt"), []edit{
 			{file, "document.OtherRoots...)", "[]string{}...)"},

@@ -3,11 +3,13 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"unicode"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -61,6 +63,31 @@ func newLimitedSource(gateway *client.Client) tree.Source {
 // Export writes the entry at source, "CID" or "CID/PATH", to outputPath. An outputPath of "-" selects Stdout, and an
 // empty one the last component of source. A rerun resumes.
 func Export(ctx context.Context, gateway *client.Client, console Console, source, outputPath string) error {
+	return exportSource(ctx, gateway, console, source, outputPath, nil)
+}
+
+// UpdateOptions configures UpdateExport.
+type UpdateOptions struct {
+	// OldSource is the "CID" or "CID/PATH" of the earlier export.
+	OldSource string
+	// SkipsUnchanged is as in tree.UpdateOptions.
+	SkipsUnchanged bool
+}
+
+// UpdateExport is Export over an earlier export at outputPath. It replaces or removes only files that still have their old content.
+func UpdateExport(ctx context.Context, gateway *client.Client, console Console, source, outputPath string, options UpdateOptions) error {
+	if outputPath == "" || outputPath == stdoutPath {
+		return errors.New("--update needs the path of the earlier export as --output")
+	}
+	old, err := resolveSource(ctx, gateway, options.OldSource)
+	if err != nil {
+		return fmt.Errorf("--update: %w", err)
+	}
+	update := &tree.UpdateOptions{OldRoot: old.CID, SkipsUnchanged: options.SkipsUnchanged, RemovedCount: new(atomic.Int64)}
+	return exportSource(ctx, gateway, console, source, outputPath, update)
+}
+
+func exportSource(ctx context.Context, gateway *client.Client, console Console, source, outputPath string, update *tree.UpdateOptions) error {
 	entry, err := resolveSource(ctx, gateway, source)
 	if err != nil {
 		return err
@@ -72,7 +99,7 @@ func Export(ctx context.Context, gateway *client.Client, console Console, source
 	case outputPath != stdoutPath:
 		absent := &absentEntries{progress: progress}
 		presentBytes, err = tree.Export(ctx, entry, outputPath,
-			tree.ExportOptions{Progress: progress, DescriptorCount: GetMaxConnectionCount(), HandleFailure: absent.handleFailure})
+			tree.ExportOptions{Progress: progress, DescriptorCount: GetMaxConnectionCount(), HandleFailure: absent.handleFailure, Update: update})
 		err = cmp.Or(err, absent.getError())
 	case entry.Kind == tree.KindFile:
 		err = entry.CopyTo(ctx, io.MultiWriter(console.Stdout, progress))
@@ -82,6 +109,9 @@ func Export(ctx context.Context, gateway *client.Client, console Console, source
 	summary := fmt.Sprintf("%s written to %q", formatBytes(progress.doneCount), outputPath)
 	if presentBytes > 0 {
 		summary += fmt.Sprintf(", %s already present,", formatBytes(presentBytes))
+	}
+	if update != nil {
+		summary = fmt.Sprintf("%d files removed, %s", update.RemovedCount.Load(), summary)
 	}
 	progress.finish(summary)
 	if err != nil {

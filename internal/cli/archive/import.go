@@ -31,6 +31,9 @@ type ImportOptions struct {
 	Parent string
 	// IsCAR makes the input a CAR file, whose blocks are stored as they are.
 	IsCAR bool
+	// Into, unless empty, is the "CID" or "CID/PATH" at which the input is inserted. Replaces is as in tree.Target.
+	Into     string
+	Replaces bool
 	// Secrets refuses private keys and tokens.
 	Secrets secrets.Guard
 }
@@ -53,7 +56,7 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	}
 	hiddenCount, firstHiddenPath := 0, ""
 	outputs := statOutputs(console.Stdout, console.Stderr, blocks.getExisting())
-	roots, err := importInput(ctx, path, options.IsCAR, tree.Importer{
+	roots, err := importInput(ctx, newSource(gateway), path, options, tree.Importer{
 		Store:      func(id cid.Cid, item record.Record) error { return uploader.add(id.String(), item) },
 		BeforeRoot: uploader.flush,
 		Secrets:    &options.Secrets,
@@ -87,8 +90,11 @@ func Import(ctx context.Context, gateway *client.Client, console Console, path s
 	return err
 }
 
-func importInput(ctx context.Context, path string, isCAR bool, importer tree.Importer) ([]cid.Cid, error) {
-	switch {
+func importInput(ctx context.Context, source tree.Source, path string, options ImportOptions, importer tree.Importer) ([]cid.Cid, error) {
+	switch isCAR := options.IsCAR; {
+	case options.Into != "":
+		root, err := importInto(ctx, source, path, options, importer)
+		return []cid.Cid{root}, err
 	case isCAR && path == stdinPath:
 		return filterCARBlocks(importer, path).ImportCAR(ctx, os.Stdin)
 	case isCAR:

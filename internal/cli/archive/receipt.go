@@ -26,20 +26,29 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
-// blockReadConcurrency is the number of a tree's blocks with links that are read at once, if they are too large for a batch.
-const blockReadConcurrency = 16
-
 // ReceiptOptions configures the creation of a receipt.
 type ReceiptOptions struct {
 	// Path is that of the new file.
 	Path string
 	// AllowsUnnotarized writes the receipt even if no notary countersigns it.
 	AllowsUnnotarized bool
+	// ParentPath, unless empty, is the receipt of an earlier tree, whose blocks the new receipt leaves out.
+	ParentPath string
+
+	parentRoot cid.Cid
+}
+
+// prepare fails if the receipt cannot be written, and sets parentRoot.
+func (o *ReceiptOptions) prepare(ctx context.Context) (err error) {
+	if err = checkReceiptPath(o.Path); err == nil {
+		o.parentRoot, err = readParentRoot(ctx, o.ParentPath)
+	}
+	return err
 }
 
 // DepositWithReceipt runs deposit, which prints a manifest or CIDs, and then writes the receipt for that.
 func DepositWithReceipt(ctx context.Context, gateway *client.Client, console Console, options ReceiptOptions, deposit func(Console) error) error {
-	if err := checkReceiptPath(options.Path); err != nil {
+	if err := options.prepare(ctx); err != nil {
 		return err
 	}
 	var results bytes.Buffer
@@ -72,7 +81,7 @@ func parseRoots(output string) (roots []cid.Cid) {
 
 // CreateReceipt writes the receipt for source, which is a manifest's path, "CID" or "CID/PATH".
 func CreateReceipt(ctx context.Context, gateway *client.Client, console Console, source string, options ReceiptOptions) error {
-	if err := checkReceiptPath(options.Path); err != nil {
+	if err := options.prepare(ctx); err != nil {
 		return err
 	}
 	return writeReceipt(ctx, gateway, console, options, func(writer *receiptWriter) error {
@@ -116,7 +125,7 @@ func writeReceipt(ctx context.Context, gateway *client.Client, console Console, 
 	}
 	writer := &receiptWriter{
 		gateway: gateway, pipeline: newPipeline(ctx, maxConcurrentWindows), batchSlots: semaphore.NewWeighted(maxConcurrentBatches),
-		hasCertificate: map[client.Position]bool{}, allowsUnnotarized: options.AllowsUnnotarized,
+		hasCertificate: map[client.Position]bool{}, allowsUnnotarized: options.AllowsUnnotarized, parentRoot: options.parentRoot,
 		progress: startProgress(console, "receipt", false, func() int64 { return -1 }),
 	}
 	err := createFileAt(path, func(output io.Writer) error {
@@ -148,6 +157,8 @@ type receiptWriter struct {
 	pipeline          *pipeline
 	batchSlots        *semaphore.Weighted
 	allowsUnnotarized bool
+	// parentRoot is cid.Undef unless the receipt covers only new blocks.
+	parentRoot cid.Cid
 	// roots go into the next document.
 	roots []string
 	// pending is the current window, whose blocks have pendingBytes.
@@ -161,6 +172,9 @@ type receiptWriter struct {
 }
 
 func (w *receiptWriter) addEntry(entry manifest.Entry) error {
+	if w.parentRoot.Defined() {
+		return errors.New("--parent-receipt needs a CID, not a manifest")
+	}
 	return w.addRecord(receipt.Record{Key: entry.Key, Name: entry.Name})
 }
 
@@ -180,8 +194,15 @@ func (w *receiptWriter) addTrees(roots ...cid.Cid) error {
 			w.roots = append(w.roots, root.String())
 		}
 	}
-	source, readSlots := newSource(w.gateway), semaphore.NewWeighted(blockReadConcurrency)
-	return receipt.WalkBreadthFirst(roots, func(ids []cid.Cid) ([][]byte, error) {
+	var isInherited map[cid.Cid]bool
+	if w.parentRoot.Defined() {
+		var err error
+		if isInherited, err = newSource(w.gateway).CollectInheritedCIDs(w.pipeline.ctx, w.parentRoot, roots[0]); err != nil {
+			return fmt.Errorf("compare with the tree of --parent-receipt: %w", err)
+		}
+	}
+	source := newSource(w.gateway).BatchFetches(w.pipeline.ctx)
+	return receipt.WalkBreadthFirst(roots, isInherited, func(ids []cid.Cid) ([][]byte, error) {
 		records, blocks := make([]receipt.Record, len(ids)), make([][]byte, len(ids))
 		group, ctx := errgroup.WithContext(w.pipeline.ctx)
 		for index, id := range ids {
@@ -191,7 +212,7 @@ func (w *receiptWriter) addTrees(roots ...cid.Cid) error {
 			}
 			group.Go(func() error {
 				if err == nil {
-					blocks[index], err = fetchAnySize(ctx, source, readSlots, records[index].Key)
+					blocks[index], err = source.Fetch(ctx, records[index].Key)
 					records[index].Block = blocks[index]
 				}
 				return err
@@ -203,18 +224,6 @@ func (w *receiptWriter) addTrees(roots ...cid.Cid) error {
 		}
 		return blocks, err
 	})
-}
-
-// fetchAnySize reads key in a batch, or else on its own with one of readSlots.
-func fetchAnySize(ctx context.Context, source tree.Source, readSlots *semaphore.Weighted, key client.Key) ([]byte, error) {
-	if data, isFetched := source.FetchSmall(ctx, key); isFetched {
-		return data, nil
-	}
-	if err := readSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer readSlots.Release(1)
-	return source.Fetch(ctx, key)
 }
 
 func (w *receiptWriter) submitPending() error {
@@ -254,6 +263,9 @@ func (w *receiptWriter) writeDocuments(roots []string, records []receipt.Record,
 		document := client.Receipt{Version: signed[first].Version, Network: signed[first].Network, Certificates: []identity.Certificate{}}
 		if len(roots) > 0 {
 			document.Root, document.OtherRoots = roots[0], roots[1:]
+			if w.parentRoot.Defined() {
+				document.Version, document.Parent = receipt.ParentFormatVersion, w.parentRoot.String()
+			}
 		}
 		for index := first; index < min(first+receipt.MaxKeyCount, len(records)); index++ {
 			item := signed[index].Records[0]

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strings"
@@ -138,8 +137,7 @@ func FuzzReadReceipt(f *testing.F) {
 	document := node.CollectReceipts([]record.Key{node.Store([]byte("data"), 7)})
 	f.Add(must(json.Marshal(document)))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		progress := startProgress(Console{Stdout: io.Discard, Stderr: io.Discard}, "", false, nil)
-		verified, err := receipt.VerifyFile(fakenode.Network, readDocuments(t.Context(), bytes.NewReader(content), progress))
+		verified, err := receipt.VerifyFile(fakenode.Network, readDocuments(t.Context(), bytes.NewReader(content)))
 		if verified == nil && !errors.Is(err, receipt.ErrInvalid) {
 			t.Fatalf("VerifyFile() = %v, expected %v", err, receipt.ErrInvalid)
 		}

@@ -30,6 +30,8 @@ import (
 // VerifyReceiptOptions configures VerifyReceipt.
 type VerifyReceiptOptions struct {
 	Network *identity.Network
+	// ParentPaths are the receipts of its ancestors, or directories with only receipts, for a receipt that names a parent.
+	ParentPaths []string
 	// LocalPaths are files and directories that the receipt must cover.
 	LocalPaths []string
 	// SkipHidden leaves out the entries of LocalPaths whose name starts with ".", as ImportOptions.SkipHidden does.
@@ -54,8 +56,10 @@ func VerifyReceipt(ctx context.Context, console Console, path string, options Ve
 	}
 	options.ownFiles = statOutputs(input, console.Stdout, console.Stderr)
 	progress := startProgress(console, "verify", false, func() int64 { return -1 })
-	file, verificationErr := receipt.VerifyFile(options.Network, readDocuments(ctx, input, progress))
-	if file == nil {
+	file, verificationErr := receipt.VerifyFile(options.Network, readReceiptChain(ctx, input, options.ParentPaths, options.ownFiles, progress))
+	if errors.Is(verificationErr, receipt.ErrMissingParent) {
+		return fmt.Errorf("%s: %w; pass the earlier receipts, or their directory, as --parent-receipt", path, verificationErr)
+	} else if file == nil {
 		return fmt.Errorf("%s: %w", path, verificationErr)
 	}
 	describe := describeRecords
@@ -84,7 +88,7 @@ func VerifyReceipt(ctx context.Context, console Console, path string, options Ve
 }
 
 // readDocuments yields the documents of the receipt file input, and ends after an error.
-func readDocuments(ctx context.Context, input io.Reader, progress *progress) iter.Seq2[*receipt.Document, error] {
+func readDocuments(ctx context.Context, input io.Reader) iter.Seq2[*receipt.Document, error] {
 	return func(yield func(*receipt.Document, error) bool) {
 		decoder := json.NewDecoder(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 		for documentCount := 1; ; documentCount++ {
@@ -103,7 +107,6 @@ func readDocuments(ctx context.Context, input io.Reader, progress *progress) ite
 			if err = cmp.Or(ctx.Err(), err); !yield(document, err) || err != nil {
 				return
 			}
-			progress.advance(len(document.Records))
 		}
 	}
 }

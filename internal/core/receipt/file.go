@@ -19,13 +19,16 @@ import (
 // ErrAbridgedNetwork reports a network file that cannot decide which signatures count.
 var ErrAbridgedNetwork = errors.New("the network file is from an invitation, and lacks stolen keys and void certificates; use the file that the authority publishes")
 
+// ErrMissingParent reports a receipt that covers only new blocks, without that of one of its ancestors.
+var ErrMissingParent = errors.New("it needs the receipt of its ancestor")
+
 // File is a verified receipt without its signatures.
 type File struct {
 	Records []VerifiedRecord
 	// Trees has an element for each root, and is empty for the receipt of a list of records.
 	Trees []Tree
 
-	// indexByKey prefers a record with a block, because one key can be both a raw block and one with links.
+	// indexByKey prefers a record with a block, because one key can be both a raw block and one with links, and then the earliest.
 	indexByKey map[record.Key]int
 }
 
@@ -55,13 +58,20 @@ func VerifyFile(network *identity.Network, documents iter.Seq2[*Document, error]
 	}
 	file, verifier, isFirst := &File{indexByKey: map[record.Key]int{}}, NewVerifier(network), true
 	var roots []string
+	parentByRoot, hasParent := map[string]string{}, false
 	for document, err := range documents {
 		if err != nil {
 			return nil, err
 		}
 		if document.Root != "" || len(document.OtherRoots) > 0 {
-			if roots = append([]string{document.Root}, document.OtherRoots...); !isFirst {
+			if isFirst {
+				roots, hasParent = append([]string{document.Root}, document.OtherRoots...), document.Parent != ""
+			} else if !hasParent {
 				return nil, fmt.Errorf("%w: a later document has the root %.100q, expected a CID in the first document only", ErrInvalid, document.Root)
+			}
+			// A tree that has not changed is its own parent, and still needs its earlier receipt.
+			if _, isListed := parentByRoot[document.Root]; !isListed && document.Parent != document.Root {
+				parentByRoot[document.Root] = document.Parent
 			}
 		}
 		if err := file.addDocument(verifier, document); err != nil {
@@ -74,7 +84,9 @@ func VerifyFile(network *identity.Network, documents iter.Seq2[*Document, error]
 	}
 	for _, root := range roots {
 		tree, err := file.verifyTree(root)
-		if err != nil {
+		if ancestor := findMissingAncestor(parentByRoot, root); err != nil && hasParent && ancestor != "" {
+			return nil, fmt.Errorf("%w: tree %.100s: %w: %w %.100q", ErrInvalid, root, err, ErrMissingParent, ancestor)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: tree %.100s: %w", ErrInvalid, root, err)
 		}
 		file.Trees = append(file.Trees, tree)
@@ -86,6 +98,18 @@ func VerifyFile(network *identity.Network, documents iter.Seq2[*Document, error]
 	return file, nil
 }
 
+// findMissingAncestor returns the first of root and its ancestors that has no receipt, or "".
+func findMissingAncestor(parentByRoot map[string]string, root string) string {
+	for range len(parentByRoot) + 1 { // The parents may form a cycle.
+		parent, hasReceipt := parentByRoot[root]
+		if !hasReceipt {
+			return root
+		}
+		root = parent
+	}
+	return ""
+}
+
 func (f *File) addDocument(verifier *Verifier, document *Document) error {
 	if err := verifier.AddDocument(document); err != nil {
 		return err
@@ -94,9 +118,6 @@ func (f *File) addDocument(verifier *Verifier, document *Document) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, item := range document.Records {
-		if _, isListed := f.indexByKey[item.Key]; !isListed || len(item.Block) > 0 {
-			f.indexByKey[item.Key] = len(f.Records) + index
-		}
 		group.Go(func() error {
 			verdict, err := verifier.VerifyRecord(&item)
 			records[index] = VerifiedRecord{Verdict: verdict, Key: item.Key, Size: item.Size, Name: item.Name, block: item.Block}
@@ -104,7 +125,13 @@ func (f *File) addDocument(verifier *Verifier, document *Document) error {
 		})
 	}
 	err := group.Wait()
-	f.Records = append(f.Records, records...)
+	for _, item := range records {
+		if index, isListed := f.indexByKey[item.Key]; !isListed ||
+			cmp.Or(cmp.Compare(len(f.Records[index].block), len(item.block)), item.SavedBy.Compare(f.Records[index].SavedBy)) < 0 {
+			f.indexByKey[item.Key] = len(f.Records)
+		}
+		f.Records = append(f.Records, item)
+	}
 	return err
 }
 
@@ -129,7 +156,7 @@ func (f *File) verifyTree(root string) (Tree, error) {
 		return Tree{}, err
 	}
 	tree := Tree{Root: id, Blocks: map[cid.Cid]bool{}}
-	err = WalkBreadthFirst([]cid.Cid{id}, func(ids []cid.Cid) (blocks [][]byte, _ error) {
+	err = WalkBreadthFirst([]cid.Cid{id}, nil, func(ids []cid.Cid) (blocks [][]byte, _ error) {
 		for _, id := range ids {
 			item, err := f.findBlock(id)
 			if err != nil {
@@ -167,12 +194,13 @@ func (f *File) findBlock(id cid.Cid) (VerifiedRecord, error) {
 }
 
 // WalkBreadthFirst passes each distinct CID of a record at and under roots to getBlocks, in batches. The content of a raw block may be nil.
-func WalkBreadthFirst(roots []cid.Cid, getBlocks func([]cid.Cid) ([][]byte, error)) error {
+// It does not follow a link to a CID in isSkipped.
+func WalkBreadthFirst(roots []cid.Cid, isSkipped map[cid.Cid]bool, getBlocks func([]cid.Cid) ([][]byte, error)) error {
 	var queue []cid.Cid
 	isQueued := map[cid.Cid]bool{}
 	enqueue := func(ids []cid.Cid, err error) error {
 		for _, id := range ids {
-			if !isQueued[id] {
+			if !isQueued[id] && (!isSkipped[id] || slices.Contains(roots, id)) {
 				isQueued[id], queue = true, append(queue, id)
 			}
 		}

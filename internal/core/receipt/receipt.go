@@ -15,6 +15,8 @@ import (
 const (
 	// FormatVersion is the value of Document.Version.
 	FormatVersion = 1
+	// ParentFormatVersion is that of a document with a Parent.
+	ParentFormatVersion = 2
 	// MaxKeyCount is the most keys in one request for receipts.
 	MaxKeyCount = 256
 
@@ -29,7 +31,10 @@ type Document struct {
 	Root string `json:"root,omitempty"`
 	// OtherRoots has the CIDs of further trees, as of a CAR file with several roots. It needs Root.
 	OtherRoots []string `json:"other_roots,omitempty"`
-	Records    []Record `json:"records"`
+	// Parent is the CID of a tree whose receipt covers the blocks of Root that this file lacks. That receipt and its own ancestors
+	// may follow in the same file. Nobody signs Parent, and no verdict depends on its value.
+	Parent  string   `json:"parent,omitempty"`
+	Records []Record `json:"records"`
 	// Certificates has that of each signer, unless an earlier document of the file has it.
 	Certificates []identity.Certificate `json:"certificates"`
 }

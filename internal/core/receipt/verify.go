@@ -63,8 +63,12 @@ func NewVerifier(network *identity.Network) *Verifier {
 
 // AddDocument checks the version, network and certificates of document. It must precede VerifyRecord for its records.
 func (v *Verifier) AddDocument(document *Document) error {
-	if document.Version != FormatVersion {
-		return fmt.Errorf("%w: \"fenwick_receipt\" is %d, expected the format version %d", ErrInvalid, document.Version, FormatVersion)
+	expectedVersion := FormatVersion
+	if document.Parent != "" {
+		expectedVersion = ParentFormatVersion
+	}
+	if document.Version != expectedVersion {
+		return fmt.Errorf("%w: \"fenwick_receipt\" is %d, expected the format version %d", ErrInvalid, document.Version, expectedVersion)
 	}
 	if document.Network != v.authority {
 		return fmt.Errorf("%w: it is from network %s, and the network file is that of %s", ErrInvalid, document.Network, v.authority)

@@ -168,6 +168,13 @@ func (d *Directory) CreateResumable(name string, write func(*os.File) error, isT
 	if err := checkAbsent(d.Root, name); err != nil {
 		return err
 	}
+	return d.writeResumable(name, write, isTemporary, func(temporaryName string, writeErr error) error {
+		return commitNew(d.Root, temporaryName, name, writeErr)
+	})
+}
+
+// writeResumable leaves it to commit to rename or remove the temporary file.
+func (d *Directory) writeResumable(name string, write func(*os.File) error, isTemporary func(error) bool, commit func(temporaryName string, writeErr error) error) error {
 	file, temporaryName, err := d.openResumable(name)
 	if err != nil {
 		return err
@@ -178,7 +185,7 @@ func (d *Directory) CreateResumable(name string, write func(*os.File) error, isT
 	} else if size, _ := file.Seek(0, io.SeekEnd); size >= minResumableBytes && isTemporary(err) {
 		return err
 	}
-	return commitNew(d.Root, temporaryName, name, err)
+	return commit(temporaryName, err)
 }
 
 // openResumable returns a locked temporary file for name.

@@ -49,12 +49,15 @@ type DiffOptions struct {
 // Diff visits the paths that differ between the trees oldRoot and newRoot, depth first and in ascending order of name. visit may return fs.SkipDir.
 // It reads no raw block, and no directory or shard that both trees have at the same path.
 func (s Source) Diff(ctx context.Context, oldRoot, newRoot cid.Cid, options DiffOptions, visit func(Change) error) error {
+	if oldRoot == newRoot {
+		return nil
+	}
 	s = s.BatchFetches(ctx)
 	return (&differ{oldSource: s, newSource: s, DiffOptions: options}).walkRoots(ctx, oldRoot, newRoot, visit)
 }
 
 // CollectInheritedCIDs returns CIDs of the tree oldRoot, among which is each entry and shard that the tree newRoot has at the same path,
-// or one above it. It reads only directories that differ.
+// or one above it. Below the roots, it reads only directories that differ.
 func (s Source) CollectInheritedCIDs(ctx context.Context, oldRoot, newRoot cid.Cid) (map[cid.Cid]bool, error) {
 	var mutex sync.Mutex
 	isInherited := map[cid.Cid]bool{oldRoot: true}
@@ -96,9 +99,6 @@ type comparedPair struct {
 }
 
 func (d *differ) walkRoots(ctx context.Context, oldRoot, newRoot cid.Cid, visit func(Change) error) error {
-	if oldRoot == newRoot {
-		return nil
-	}
 	ctx, stopReads := context.WithCancel(ctx)
 	defer stopReads()
 	return d.walkPair(d.comparePair(ctx, ".", &linkPair{oldLink: Link{CID: oldRoot}, newLink: Link{CID: newRoot}}, 0), visit)

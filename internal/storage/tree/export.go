@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ipfs/go-cid"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
@@ -51,6 +52,8 @@ type ExportOptions struct {
 	DescriptorCount int
 	// HandleFailure may be nil.
 	HandleFailure FailureHandler
+	// Update is nil unless the output has an earlier export.
+	Update *UpdateOptions
 }
 
 // FailureHandler receives the error of one entry, and returns nil to continue without that entry. It must be safe for concurrent use.
@@ -71,6 +74,9 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 	rootPath, name := filepath.Split(outputPath)
 	if entry.Kind == KindDirectory {
 		rootPath, name = outputPath, "."
+		if _, err := os.Stat(rootPath); err != nil && options.Update != nil {
+			return 0, fmt.Errorf("an update needs the earlier export: %w", err)
+		}
 		if err := os.Mkdir(rootPath, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
 			return 0, err
 		}
@@ -82,7 +88,11 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 		return 0, err
 	}
 	slotCount := int64(min(max(options.DescriptorCount/6, 1), exportConcurrency)) // Opening a file also opens its directory.
-	source, stopPrefetcher := entry.source.startPrefetcher(ctx, entry.CID, entry.node.RawData(), prefetchOptions{isRecursive: true})
+	prefetchedRoot := entry.node.RawData()
+	if options.Update != nil && options.Update.SkipsUnchanged {
+		prefetchedRoot = nil
+	}
+	source, stopPrefetcher := entry.source.startPrefetcher(ctx, entry.CID, prefetchedRoot, prefetchOptions{isRecursive: true})
 	defer stopPrefetcher()
 	entry.source = source
 	x := &exporter{
@@ -92,7 +102,12 @@ func Export(ctx context.Context, entry Entry, outputPath string, options ExportO
 	}
 	ctx, x.fail = context.WithCancelCause(ctx)
 	defer x.fail(nil)
-	x.start(func() error { return x.writeEntry(ctx, entry, name, 0) })
+	x.start(func() error {
+		if options.Update != nil {
+			return x.updateEntry(ctx, entry, name, *options.Update)
+		}
+		return x.writeEntry(ctx, entry, name, 0)
+	})
 	x.tasks.Wait()
 	err = output.Close()
 	return x.presentBytes.Load(), cmp.Or(context.Cause(ctx), err)
@@ -108,6 +123,8 @@ type exporter struct {
 	// slots bound the tasks that may start others. unbatchedSlots are for the files that Source.FetchSmall has not returned.
 	slots, smallSlots, unbatchedSlots *semaphore.Weighted
 	presentBytes                      atomic.Int64
+	// oldCIDByName has the files that an update may replace. It is complete before the first write.
+	oldCIDByName map[string]cid.Cid
 }
 
 func (x *exporter) start(task func() error) { x.tasks.Go(func() { x.reportError(task()) }) }
@@ -232,53 +249,70 @@ func (x *exporter) matchSmallFile(ctx context.Context, link Link, name string, i
 		return false
 	}
 	defer x.unbatchedSlots.Release(1)
-	return x.checkExistingFile(name, info, func(local io.Reader) (int64, error) {
-		matcher := prefixMatcher{source: x.source, local: local}
-		err := matcher.matchLink(ctx, fileChild{link.CID, info.Size()}, 0)
-		return matcher.matchedBytes, err
-	}) == nil
+	return x.checkExistingFile(name, info, x.newLinkMatcher(ctx, link.CID, info.Size())) == nil
 }
 
-// checkExistingFile fails with fs.ErrExist unless name, which has info, is a regular file of which measureMatch accepts every byte.
-func (x *exporter) checkExistingFile(name string, info fs.FileInfo, measureMatch func(io.Reader) (int64, error)) error {
-	if info.Mode().IsRegular() {
-		file, err := x.output.Root.Open(name)
-		if err != nil {
-			return err
+// newLinkMatcher returns a function that accepts all of a local file of size bytes only if that is the file id. Otherwise it returns -1.
+func (x *exporter) newLinkMatcher(ctx context.Context, id cid.Cid, size int64) func(io.Reader) (int64, error) {
+	return func(local io.Reader) (int64, error) {
+		matcher := prefixMatcher{source: x.source, local: local}
+		err := matcher.matchLink(ctx, fileChild{id, size}, 0)
+		if errors.Is(err, errDifferent) {
+			return -1, nil
 		}
-		defer file.Close()
-		if matchedBytes, err := measureMatch(file); err != nil {
-			return err
-		} else if matchedBytes == info.Size() {
-			x.presentBytes.Add(matchedBytes)
-			x.output.RemoveLeftovers(name)
-			return nil
-		}
+		return matcher.matchedBytes, err
 	}
-	return outputfile.ErrOtherContent
+}
+
+// compareFile reports whether name, which has info, is a regular file of which measureMatch accepts every byte.
+func (x *exporter) compareFile(name string, info fs.FileInfo, measureMatch func(io.Reader) (int64, error)) (isEqual bool, _ error) {
+	if !info.Mode().IsRegular() {
+		return false, nil
+	}
+	file, err := x.output.Root.Open(name)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	matchedBytes, err := measureMatch(file)
+	return matchedBytes == info.Size(), err
+}
+
+// checkExistingFile fails with fs.ErrExist unless compareFile accepts name.
+func (x *exporter) checkExistingFile(name string, info fs.FileInfo, measureMatch func(io.Reader) (int64, error)) error {
+	if isEqual, err := x.compareFile(name, info, measureMatch); err != nil || !isEqual {
+		return cmp.Or(err, outputfile.ErrOtherContent)
+	}
+	x.presentBytes.Add(info.Size())
+	x.output.RemoveLeftovers(name)
+	return nil
 }
 
 func (x *exporter) writeFile(ctx context.Context, entry Entry, name string) error {
 	measureMatch := func(local io.Reader) (int64, error) { return entry.measureMatchingPrefix(ctx, local) }
-	err := x.output.CreateResumable(name, func(file *os.File) error {
+	write := func(file *os.File) error {
 		offset, err := truncateToMatch(file, measureMatch)
 		if err != nil {
 			return err
 		}
 		x.presentBytes.Add(offset)
 		return entry.copyFrom(ctx, offset, io.MultiWriter(file, x.progress))
-	}, isFetchFailure)
-	if !errors.Is(err, fs.ErrExist) {
+	}
+	if err := x.output.CreateResumable(name, write, isFetchFailure); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	// An earlier export has written the file, or a concurrent one.
 	info, err := x.output.Root.Lstat(name)
 	if err != nil {
 		return err
-	} else if info.Size() != entry.Size {
-		return outputfile.ErrOtherContent
 	}
-	return x.checkExistingFile(name, info, measureMatch)
+	if err = outputfile.ErrOtherContent; info.Size() == entry.Size {
+		err = x.checkExistingFile(name, info, measureMatch)
+	}
+	if errors.Is(err, outputfile.ErrOtherContent) {
+		return x.replaceFile(ctx, name, write)
+	}
+	return err
 }
 
 // truncateToMatch keeps the bytes of file that measureMatch accepts, and seeks to their end.

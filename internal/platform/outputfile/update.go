@@ -1,0 +1,35 @@
+package outputfile
+
+import (
+	"cmp"
+	"io/fs"
+	"os"
+)
+
+// ReplaceResumable is CreateResumable for the existing file name, whose permissions it keeps. The old content stays until the new one is complete.
+// It fails with ErrOtherContent if the file has changed since it had the state expected.
+func (d *Directory) ReplaceResumable(name string, expected fs.FileInfo, write func(*os.File) error, isTemporary func(error) bool) error {
+	return d.writeResumable(name, func(file *os.File) error {
+		err := write(file)
+		if err == nil {
+			_ = file.Chmod(expected.Mode().Perm()) // Some filesystems have no permissions.
+		}
+		return err
+	}, isTemporary, func(temporaryName string, writeErr error) error {
+		return commitRename(d.Root, temporaryName, name, cmp.Or(writeErr, d.checkUnchanged(name, expected)))
+	})
+}
+
+func (d *Directory) checkUnchanged(name string, expected fs.FileInfo) error {
+	actual, err := d.Root.Lstat(name)
+	if err == nil && (!os.SameFile(actual, expected) || actual.Size() != expected.Size() || !actual.ModTime().Equal(expected.ModTime())) {
+		return ErrOtherContent
+	}
+	return err
+}
+
+// Remove is that of Root, within the limit of file descriptors.
+func (d *Directory) Remove(name string) error {
+	defer d.takeSlot()()
+	return d.Root.Remove(name)
+}
