@@ -4,8 +4,8 @@ func init() {
 	const writes, receipts = "protocol/coordinator/writebatch.go", "protocol/replica/write.go"
 	registerMutations("batch", []mutation{
 		{"4 receipts save a batch", detectByTest("testing/sim", "TestBatchNeedsWriteQuorum/4 receipts"), []edit{
-			{writes, "w.revoked.IsSaved(len(w.replicas))", "w.revoked.IsSaved(len(w.replicas) + 1)"},
-			{writes, "w.revoked.IsSaved(len(w.replicas)+w.pendingCount+len(w.unasked))", "true"},
+			{writes, "w.receipts.IsSaved()", "w.receipts.IsQuorum(w.receipts.CountReceipts() + 1)"},
+			{writes, "w.receipts.IsQuorum(w.receipts.CountReceipts()+w.pendingCount+len(w.unasked))", "true"},
 		}},
 		{"no lease check in a batch", detectByTest("testing/sim", "TestVotePreconditions/lease"), []edit{
 			{receipts, "statuses[index] = s.decideReceipt(entry.Key, header.Groups[index])", "_ = entry"},

@@ -5,7 +5,7 @@ func init() {
 	detectInNotary := detectByTest("testing/sim", "TestNotaryCountersignsOnlyAWriteQuorumOfTheGroup")
 	detectInVerifier := detectByTest("core/receipt", "TestCountersignaturesDecideWhetherAReceiptIsNotarized")
 	registerMutations("countersign", []mutation{
-		{"a notary signs for 4 holders", detectInNotary, []edit{{notary, "bits.OnesCount8(uint8(signers))", "bits.OnesCount8(uint8(signers)) + 1"}}},
+		{"a notary signs for 4 holders", detectInNotary, []edit{{notary, "receipts.IsSaved()", "receipts.IsQuorum(receipts.CountReceipts() + 1)"}}},
 		{"a notary signs without a lease", detectInNotary, []edit{{notary, "case !localState.HasLease(", "case false && !localState.HasLease("}}},
 		{"a receipt needs no notary", detectInVerifier, []edit{{file, "item.NotaryCount == 0", "item.NotaryCount < 0"}}},
 		{"any member is a notary", detectInVerifier, []edit{{verifier, " && slices.Contains(v.notaries, next.Notary)", ""}}},

@@ -19,7 +19,7 @@ func init() {
 			{"peer/flow/path.go", "l.heldBytes > sharedBudgetBytes", "false"},
 		}},
 		{"a member with a full queue counts as down", detectByTest("protocol/coordinator", "TestMemberWithAFullQueueIsResponsive"), []edit{
-			{"protocol/coordinator/write.go", "+a.countStatus(wire.StatusBusy)", ""},
+			{"protocol/coordinator/write.go", " + a.countStatus(wire.StatusBusy)", ""},
 		}},
 		{"a large write is repeated behind its own copies", detectByTest("testing/sim", "TestLargeWriteIsNotRepeatedWhileAQuorumIsStoringIt"), []edit{
 			{"protocol/coordinator/write.go", "awaitsDisks := isLate &&", "awaitsDisks := isLate && !current.isScattered &&"},
@@ -29,6 +29,8 @@ func init() {
 		}},
 		{"an extended write counts a receipt twice", detectByTest("testing/sim", "TestWriteWithHungDisksRetriesATransientFailure"), []edit{
 			{"protocol/coordinator/write.go", "transientStatuses := []wire.Status{", "transientStatuses := []wire.Status{wire.StatusOK, "},
+			{"rules/writequorum/tally.go", " || t.HasReceipt(member) {", " {"},
+			{"rules/writequorum/tally.go", "t.receiptMask |= 1 << index", "t.receiptMask = t.receiptMask<<1 | 1"},
 		}},
 		{"a request timeout discards the reported copy", detectByTest("protocol/coordinator", "TestReportedCopyCountsAfterItsRequestTimesOut"), []edit{
 			{"protocol/coordinator/write.go", "(status == 0 || status == wire.StatusNoReply) && (position == self", "status == 0 && (position == self"},

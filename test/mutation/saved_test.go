@@ -2,12 +2,27 @@ package mutation
 
 func init() {
 	const check, confirm = "protocol/prune/check.go", "protocol/coordinator/confirm.go"
+	const tally = "rules/writequorum/tally.go"
+	byTally := detectByTest("rules/writequorum", "TestOnlyDistinctMembersOfTheGroupSaveARecord")
+	byRaisedQuorum := detectByTest("protocol/coordinator", "TestFifthMemberIsAwaitedOnlyIfItCompletesTheQuorum")
 	registerMutations("saved", []mutation{
 		{"saved ignores revocations", detectByTest("testing/sim", "TestEveryRouteAgreesOnSaved"), []edit{
-			{"rules/revocation/revocation.go", "receiptCount >= h.GetWriteQuorum()", "receiptCount >= quorum.Write"},
+			{tally, "memberCount >= t.GetRequiredCount()", "memberCount >= quorum.Write"},
+		}},
+		{"one receipt too few", byTally, []edit{{tally, "t.IsQuorum(t.CountReceipts())", "t.IsQuorum(t.CountReceipts() + 1)"}}},
+		{"a repeated receipt is new", byTally, []edit{{tally, " || t.HasReceipt(member) {", " {"}}},
+		{"an outsider's receipt counts", byTally, []edit{{tally, "if index < 0 || ", "if index = max(index, 0); "}}},
+		{"revocations are blamed for an outage", detectByTest("rules/writequorum", "TestRevocationsAreBlamedOnlyIfTheyDecide"), []edit{
+			{tally, "memberCount < quorum.Write || ", ""},
+		}},
+		{"a write awaits a catch-up that gives no quorum", byRaisedQuorum, []edit{
+			{"protocol/coordinator/attempt.go", "a.receipts.IsQuorum(catchingUpCount+a.countStatus(wire.StatusOK))", "catchingUpCount+a.countStatus(wire.StatusOK) >= quorum.Write"},
+		}},
+		{"a write without a quorum gets 429", byRaisedQuorum, []edit{
+			{"protocol/coordinator/write.go", "a.receipts.IsQuorum(a.countStatus(wire.StatusOK) + ", "quorum.Write <= (a.countStatus(wire.StatusOK) + "},
 		}},
 		{"a check ignores revocations", detectByTest("testing/sim", "TestEveryRouteAgreesOnSaved"), []edit{
-			{check, "r.revoked.IsSaved(receiptCount)", "receiptCount >= quorum.Write"},
+			{check, "r.receipts.IsSaved()", "r.receipts.CountReceipts() >= quorum.Write"},
 		}},
 		{"proofs without receipts are final", detectByTest("protocol/prune", "TestCheckRepeatsProofsWithoutReceipts"), []edit{
 			{check, "|| lacksOnlyReceipts ||", "|| lacksOnlyReceipts && false ||"},

@@ -17,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
+	"github.com/fenwick-commons/fenwick/internal/rules/writequorum"
 )
 
 const (
@@ -74,11 +75,20 @@ func (p *pendingRecord) listSigned() (signed []attestation) {
 	return signed
 }
 
-func (p *pendingRecord) isComplete() bool { return p.revoked.IsSaved(len(p.listSigned())) }
+func (p *pendingRecord) tallySignatures() writequorum.ReceiptTally {
+	receipts := writequorum.NewReceiptTally(p.group, p.revoked)
+	for _, signed := range p.listSigned() {
+		receipts.AddReceipt(signed.member.Position())
+	}
+	return receipts
+}
+
+func (p *pendingRecord) isComplete() bool { return p.tallySignatures().IsSaved() }
 
 // needsReplies reports whether a round must wait for its last pendingCount members: they can complete p, or are too many to do without.
 func (p *pendingRecord) needsReplies(pendingCount int) bool {
-	return !p.isComplete() && (pendingCount > quorum.MaxMissing || p.revoked.IsSaved(len(p.listSigned())+pendingCount))
+	receipts := p.tallySignatures()
+	return !receipts.IsSaved() && (pendingCount > quorum.MaxMissing || receipts.IsQuorum(receipts.CountReceipts()+pendingCount))
 }
 
 func (p *pendingRecord) describeFailure() string {
@@ -88,7 +98,8 @@ func (p *pendingRecord) describeFailure() string {
 			reasons = append(reasons, fmt.Sprintf("%.8s: %s", p.group[index], current.reason))
 		}
 	}
-	return fmt.Sprintf("%d of %d required signatures (%s)", len(p.listSigned()), p.revoked.GetWriteQuorum(), strings.Join(reasons, "; "))
+	receipts := p.tallySignatures()
+	return fmt.Sprintf("%d of %d required signatures (%s)", receipts.CountReceipts(), receipts.GetRequiredCount(), strings.Join(reasons, "; "))
 }
 
 func (p *pendingRecord) listAwaitedMembers() (positions []placement.Position) {
@@ -103,7 +114,7 @@ func (p *pendingRecord) listAwaitedMembers() (positions []placement.Position) {
 // isStalled reports whether too few members of the group of p answer pings for a quorum.
 func (c *Collector) isStalled(p *pendingRecord) bool {
 	view := c.Membership.GetLocalState().View
-	return slices.Equal(p.group, view.Ring.FindGroup(p.key)) && !p.revoked.IsSaved(c.Client.CountResponsive(view.GetMembers(p.group)))
+	return slices.Equal(p.group, view.Ring.FindGroup(p.key)) && !p.tallySignatures().IsQuorum(c.Client.CountResponsive(view.GetMembers(p.group)))
 }
 
 // CollectReceipts implements api.Node.

@@ -2,7 +2,6 @@ package attest
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/writequorum"
 )
 
 const (
@@ -29,12 +29,16 @@ const (
 
 // findGroupSigners returns the signers of claim that are in its record's close group in view, or zero unless they are a write quorum.
 func findGroupSigners(view *membership.View, claim receipt.Claim) (signers receipt.SignerMask) {
-	for _, member := range view.GetMembers(view.Ring.FindGroup(claim.Key)) {
-		if index := slices.Index(claim.Signers, member.Certificate.PublicKey); index >= 0 {
+	group := view.Ring.FindGroup(claim.Key)
+	receipts := writequorum.NewReceiptTally(group, view.Revocations.FindHolders(claim.Key))
+	for _, member := range view.GetMembers(group) {
+		// One key counts once, even if it has two positions in the group.
+		if index := slices.Index(claim.Signers, member.Certificate.PublicKey); index >= 0 && signers&(1<<index) == 0 {
 			signers |= 1 << index
+			receipts.AddReceipt(member.Position())
 		}
 	}
-	if !view.Revocations.FindHolders(claim.Key).IsSaved(bits.OnesCount8(uint8(signers))) {
+	if !receipts.IsSaved() {
 		return 0
 	}
 	return signers

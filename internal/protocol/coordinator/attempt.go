@@ -15,6 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/rules/writequorum"
 )
 
 const (
@@ -36,6 +37,8 @@ type attempt struct {
 	group    placement.Group
 	statuses [quorum.GroupSize]wire.Status // parallel to group; zero without a reply
 	deadline sched.Instant
+	// receipts is zero for a read.
+	receipts writequorum.ReceiptTally
 	// resendDeadline, unless zero, permits sending the whole record to members that could not assemble it, and replaces deadline until they have replied.
 	resendDeadline sched.Instant
 	// queuedDeadline, unless zero, is the latest that deadline may become while a quorum is storing the record, or the uplink is saturated.
@@ -96,7 +99,7 @@ func (a *attempt) isChangingView() bool {
 // More than quorum.MaxMissing such members show an overload or a partition instead.
 func (a *attempt) isAwaitingCatchUp() bool {
 	catchingUpCount := a.countStatus(wire.StatusNotVoting)
-	return catchingUpCount > 0 && catchingUpCount <= quorum.MaxMissing && catchingUpCount+a.countStatus(wire.StatusOK) >= quorum.Write
+	return catchingUpCount > 0 && catchingUpCount <= quorum.MaxMissing && a.receipts.IsQuorum(catchingUpCount+a.countStatus(wire.StatusOK))
 }
 
 // countUnanswered counts the other members that answer pings, but have neither answered current nor reported a wait for their disks.

@@ -66,7 +66,7 @@ type confirmation struct {
 	tableSync sched.Signal
 }
 
-// collectReceipts sets the replicas of the writes. A confirmation costs each member a seek, so it first asks only a quorum.
+// collectReceipts sets the receipts of the writes. A confirmation costs each member a seek, so it first asks only a quorum.
 // It asks the others once that has replied, has stalled or is late. The first requests stay pending meanwhile.
 func (c *confirmation) collectReceipts(deadline sched.Instant) {
 	s, startedAt := c.writer, c.writer.Runtime.Now()
@@ -82,7 +82,7 @@ func (c *confirmation) collectReceipts(deadline sched.Instant) {
 			write.unasked = append(write.unasked, member.Position())
 		}
 	}
-	c.sendRequests(func(write *batchedWrite) int { return write.revoked.GetWriteQuorum() })
+	c.sendRequests(func(write *batchedWrite) int { return write.receipts.GetRequiredCount() })
 	for hedgeAt := min(startedAt.Add(maxConfirmationHedgeDelay), deadline); c.receiveReply(hedgeAt); {
 		if 2*c.fanout.CountPending() < len(c.requests) {
 			hedgeAt = min(hedgeAt, startedAt.Add(max(minConfirmationHedgeDelay, 2*s.Runtime.Now().Sub(startedAt))))

@@ -20,6 +20,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/rules/writequorum"
 )
 
 const (
@@ -46,22 +47,22 @@ const (
 )
 
 // forwardWrite has one member write to the group, if that path applies, and returns the receipts that verify.
-func (s *Writer) forwardWrite(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+func (s *Writer) forwardWrite(item record.Record, deadline sched.Instant) (receipts writequorum.ReceiptTally, err error) {
 	if !s.shouldForward(s.Membership.GetLocalState().View, item) {
-		return nil, nil
+		return receipts, nil
 	}
 	if len(item.Data) > s.getWholeSizeLimit() { // Its time on the link would be taken for a standing queue.
 		return s.tryForwarders(item, deadline, s.probeForwarder)
 	}
 	ticket, err := s.forwards.AdmitRequest(len(item.Data), getAdmissionDeadline(deadline))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+		return receipts, fmt.Errorf("%w: %w", api.ErrBusy, err)
 	}
 	defer ticket.Close()
-	receipts, err := s.tryForwarders(item, deadline, func(*identity.Member, *flow.Ticket) func(bool) bool {
+	receipts, err = s.tryForwarders(item, deadline, func(*identity.Member, *flow.Ticket) func(bool) bool {
 		return func(bool) bool { return ticket.TryHedge() }
 	})
-	if len(receipts) >= quorum.Write {
+	if receipts.IsSaved() {
 		ticket.Complete()
 	}
 	return receipts, err
@@ -87,22 +88,22 @@ func (s *Writer) probeForwarder(forwarder *identity.Member, uplinkTicket *flow.T
 }
 
 // tryForwarders tries another member after a stalled or overloaded one or a view mismatch, because a direct write would cost up to 7 handshakes.
-func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepareHedge hedgePolicy) ([]wire.Receipt, error) {
+func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepareHedge hedgePolicy) (receipts writequorum.ReceiptTally, _ error) {
 	var overloaded []placement.Position // The members that have refused. None is asked again.
 	for range maxForwardCount {
 		view := s.Membership.GetLocalState().View
 		if !s.shouldForward(view, item) {
-			return nil, nil
+			return receipts, nil
 		}
 		group := view.Ring.FindGroup(item.Key)
 		members, _ := s.RankMembers(view.GetMembers(group))
 		candidates := slices.DeleteFunc(slices.Clone(members), func(member *identity.Member) bool { return slices.Contains(overloaded, member.Position()) })
 		if len(candidates) == 0 {
-			return nil, nil
+			return receipts, nil
 		}
 		ticket, err := s.uplink.AdmitMessage(len(item.Data), getAdmissionDeadline(deadline))
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
+			return receipts, fmt.Errorf("%w: %w", api.ErrBusy, err)
 		}
 		s.Stage.YieldUplink(len(item.Data))
 		header := wire.Write{Key: item.Key, Group: group.ComputeID(), Mode: wire.WriteForward, Nonce: uint64(sched.DrawInt(s.Runtime, math.MaxInt))}
@@ -114,22 +115,25 @@ func (s *Writer) tryForwarders(item record.Record, deadline sched.Instant, prepa
 		}
 		ticket.Close()
 		if forwarded, _ := rpc.Decode[wire.ForwardReply](reply); forwarded != nil {
-			return s.verifyReceipts(&header, members, forwarded.Receipts), nil
+			// A revocation that has arrived meanwhile counts too.
+			receipts = writequorum.NewReceiptTally(group, s.Membership.GetLocalState().Revocations.FindHolders(item.Key))
+			s.addVerifiedReceipts(&receipts, &header, members, forwarded.Receipts)
+			return receipts, nil
 		}
 		tableSync := s.Membership.SyncTableOnMismatch(reply)
 		switch {
 		case reply.GetStatus() == wire.StatusNoCredit && len(overloaded) >= quorum.MaxMissing:
-			return nil, fmt.Errorf("%w: %d members of its group have refused to forward it, because their links or the group's disks are overloaded",
+			return receipts, fmt.Errorf("%w: %d members of its group have refused to forward it, because their links or the group's disks are overloaded",
 				api.ErrBusy, len(overloaded)+1)
 		case reply.GetStatus() == wire.StatusNoCredit:
 			overloaded = append(overloaded, reply.Peer.Position())
 		case tableSync != nil:
 			tableSync.Wait(maxRetryDelay)
 		case !s.Client.GetHealth(reply.Peer).IsStalled:
-			return nil, nil
+			return receipts, nil
 		}
 	}
-	return nil, nil
+	return receipts, nil
 }
 
 // handleForwardedWrite writes data to group for another node. It makes one attempt, so that node has the retries and the errors.
@@ -144,6 +148,7 @@ func (s *Writer) handleForwardedWrite(view *membership.View, group placement.Gro
 	}
 	defer ticket.Close()
 	current := &attempt{group: group, resendDeadline: deadline, queuedDeadline: deadline, ticket: ticket, isScattered: isLarge}
+	current.receipts = writequorum.NewReceiptTally(group, view.Revocations.FindHolders(item.Key))
 	if isLarge {
 		scatter, isDelivered := s.scatterRecord(item, deadline, ticket, header.SilentForwarder)
 		if ticket.ReleaseLink(); !isDelivered || scatter.Size == 0 {
@@ -156,7 +161,7 @@ func (s *Writer) handleForwardedWrite(view *membership.View, group placement.Gro
 	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
 		return wire.StatusNoCredit.NewReply()
 	}
-	if len(receipts) >= quorum.Write {
+	if current.receipts.IsSaved() {
 		ticket.Complete()
 	}
 	return wire.Encode(wire.StatusOK, &wire.ForwardReply{Receipts: receipts})
@@ -253,24 +258,23 @@ func (s *Writer) shouldForward(view *membership.View, item record.Record) bool {
 	}
 	// A larger record would take longer on one connection than the handshakes that it saves. See journal/decisions/cold-connections.md.
 	_, scaledSize := s.choosePartSize()
-	if len(item.Data) > max(2*scaledSize, replica.SmallRecordSize) || view.Revocations.FindHolders(item.Key).GetWriteQuorum() > quorum.Write {
+	if len(item.Data) > max(2*scaledSize, replica.SmallRecordSize) {
 		return false
 	}
 	group := view.Ring.FindGroup(item.Key)
-	if len(group) == 0 || group.Contains(view.Self.Position()) {
+	if len(group) == 0 || group.Contains(view.Self.Position()) || writequorum.NewReceiptTally(group, view.Revocations.FindHolders(item.Key)).IsQuorumRaised() {
 		return false
 	}
 	return path == WritePathForward || slices.ContainsFunc(view.GetMembers(group), func(member *identity.Member) bool { return !s.Client.IsConnected(member) })
 }
 
-// verifyReceipts returns one valid receipt for header from each of members that has one in candidates.
-func (s *Writer) verifyReceipts(header *wire.Write, members []*identity.Member, candidates []wire.Receipt) (receipts []wire.Receipt) {
+// addVerifiedReceipts adds to receipts each of members that has a valid one for header in candidates.
+func (s *Writer) addVerifiedReceipts(receipts *writequorum.ReceiptTally, header *wire.Write, members []*identity.Member, candidates []wire.Receipt) {
 	message := replica.BuildReceiptMessage(s.Network, header)
 	for _, member := range members {
 		index := slices.IndexFunc(candidates, func(receipt wire.Receipt) bool { return receipt.Member == member.Position() })
 		if index >= 0 && s.Authenticator.VerifyTag(member.Certificate.PublicKey, message, candidates[index].Tag) {
-			receipts = append(receipts, candidates[index])
+			receipts.AddReceipt(member.Position())
 		}
 	}
-	return receipts
 }

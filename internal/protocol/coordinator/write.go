@@ -18,6 +18,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
+	"github.com/fenwick-commons/fenwick/internal/rules/writequorum"
 )
 
 const (
@@ -53,26 +54,22 @@ func (s *Writer) WriteRecord(item record.Record) (api.WriteResult, error) {
 
 func (s *Writer) writeRecord(item record.Record, deadline sched.Instant) (api.WriteResult, error) {
 	receipts, err := s.forwardWrite(item, deadline)
-	if err == nil && !s.Membership.GetLocalState().Revocations.FindHolders(item.Key).IsSaved(len(receipts)) {
+	if err == nil && !receipts.IsSaved() {
 		receipts, err = s.writeToGroup(item, deadline)
 	}
 	if err != nil {
 		return api.WriteResult{}, fmt.Errorf("write record %s: %w", item.Key, err)
 	}
-	result := api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: make([]placement.Position, len(receipts))}
-	for index := range receipts {
-		result.Replicas[index] = receipts[index].Member
-	}
-	return result, nil
+	return api.WriteResult{Key: item.Key, Size: len(item.Data), Replicas: receipts.ListMembers()}, nil
 }
 
 // writeToGroup returns a quorum of receipts for item, which it sends to each member or scatters.
-func (s *Writer) writeToGroup(item record.Record, deadline sched.Instant) ([]wire.Receipt, error) {
+func (s *Writer) writeToGroup(item record.Record, deadline sched.Instant) (writequorum.ReceiptTally, error) {
 	isLarge := len(item.Data) > s.getWholeSizeLimit()
 	header, usesParts, needsScatter := wire.Write{Key: item.Key}, isLarge, isLarge
 	ticket, err := s.admitWrite(item, usesParts, getAdmissionDeadline(deadline))
 	if err != nil {
-		return nil, err
+		return writequorum.ReceiptTally{}, err
 	}
 	defer func() { ticket.Close() }()
 	for retries, isAdmitted := s.newRetrySchedule(deadline), true; ; isAdmitted = usesParts {
@@ -87,17 +84,16 @@ func (s *Writer) writeToGroup(item record.Record, deadline sched.Instant) ([]wir
 			ticket.Close()
 			next, err := s.admitWrite(item, false, getAdmissionDeadline(deadline))
 			if err != nil {
-				return nil, err
+				return writequorum.ReceiptTally{}, err
 			}
 			ticket = next
 		}
 		view := s.Membership.GetLocalState().View
-		revoked := view.Revocations.FindHolders(item.Key)
-		requiredCount := revoked.GetWriteQuorum()
-		if requiredCount > quorum.GroupSize {
-			return nil, newRevokedHoldersError(revoked)
-		}
 		current := &attempt{group: view.Ring.FindGroup(item.Key), deadline: retries.getAttemptDeadline(), ticket: ticket, isScattered: usesParts}
+		current.receipts = writequorum.NewReceiptTally(current.group, view.Revocations.FindHolders(item.Key))
+		if revoked := current.receipts.ListBlockingRevocations(quorum.GroupSize); revoked != nil {
+			return current.receipts, newRevokedHoldersError(revoked)
+		}
 		if !needsScatter {
 			current.resendDeadline = deadline
 			current.queuedDeadline = deadline
@@ -106,8 +102,9 @@ func (s *Writer) writeToGroup(item record.Record, deadline sched.Instant) ([]wir
 			current.deadline = deadline // Whole copies of a large record show no progress.
 		}
 		header.Group = current.group.ComputeID()
-		receipts := s.collectReceipts(view, current, header, item.Data)
-		if revoked.IsSaved(len(receipts)) {
+		s.collectReceipts(view, current, header, item.Data)
+		receipts := current.receipts
+		if receipts.IsSaved() {
 			ticket.Complete()
 			return receipts, nil
 		}
@@ -123,14 +120,14 @@ func (s *Writer) writeToGroup(item record.Record, deadline sched.Instant) ([]wir
 			cause = api.ErrBusy
 		} else if s.hasGroupChanged(current, item.Key) || retries.waitToRetry(current) {
 			continue
-		} else if len(receipts) >= quorum.Write {
+		} else if revoked := receipts.ListBlockingRevocations(receipts.CountReceipts()); revoked != nil {
 			cause = newRevokedHoldersError(revoked)
 		} else if current.isQueued || s.isQueuedOnPaths(view, current, deadline) ||
 			current.hasResponsiveQuorum(storing) && ticket.HasProgressingQuorum(s.Runtime.Now().Add(-progressTimeout)) {
 			cause = api.ErrBusy
 		}
-		failure := fmt.Errorf("%w: %d of %d required receipts from %d members", cause, len(receipts), requiredCount, len(current.group))
-		return nil, current.newQuorumError(failure, wire.StatusOK, storing...)
+		failure := fmt.Errorf("%w: %d of %d required receipts from %d members", cause, receipts.CountReceipts(), receipts.GetRequiredCount(), len(current.group))
+		return receipts, current.newQuorumError(failure, wire.StatusOK, storing...)
 	}
 }
 
@@ -161,7 +158,7 @@ func (s *Writer) admitWrite(item record.Record, isScattered bool, deadline sched
 
 // isQueuedOnPaths reports whether failed has lasted until the write's deadline for lack of copies that are still on their way.
 func (s *Writer) isQueuedOnPaths(view *membership.View, failed *attempt, deadline sched.Instant) bool {
-	return s.Runtime.Now() >= deadline && failed.countStatus(wire.StatusOK)+s.countUnanswered(view, failed) >= quorum.Write
+	return s.Runtime.Now() >= deadline && failed.receipts.IsQuorum(failed.countStatus(wire.StatusOK)+s.countUnanswered(view, failed))
 }
 
 // hasGroupChanged reports whether failed ended in time, and key has another group by now. A retry then needs no delay.
@@ -184,12 +181,12 @@ func buildWholeWrite(header wire.Write, data []byte) transport.Message {
 	return request
 }
 
-// collectReceipts asks the whole group to store data, and returns on a quorum of receipts or once none can be expected.
+// collectReceipts asks the whole group to store data, and returns once current.receipts is a quorum or none can be expected.
+// In the mode wire.WriteTagged, it returns the receipts with their tags.
 func (s *Writer) collectReceipts(view *membership.View, current *attempt, header wire.Write, data []byte) []wire.Receipt {
 	fanout := s.Client.NewFanout(transport.ClassWrite, RequestTimeout)
 	observeMissedWrite, ticket := s.hints.observeMissedWrites(header.Key), current.ticket
-	requiredCount := view.Revocations.FindHolders(header.Key).GetWriteQuorum()
-	fanout.Quorum = min(requiredCount, len(current.group))
+	fanout.Quorum = min(current.receipts.GetRequiredCount(), len(current.group))
 	fanout.Observe = func(reply rpc.Reply) {
 		ticket.AddReply(reply)
 		if !reply.IsInterim {
@@ -209,9 +206,9 @@ func (s *Writer) collectReceipts(view *membership.View, current *attempt, header
 	}
 	var wholeReceivers []*identity.Member
 	pendingResendCount, retryDeadline := 0, current.deadline
-	receipts := make([]wire.Receipt, 0, requiredCount)
-	for len(receipts) < requiredCount {
-		reply, ok := s.receiveWriteReply(fanout, current, len(receipts))
+	tagged := []wire.Receipt{}
+	for !current.receipts.IsSaved() {
+		reply, ok := s.receiveWriteReply(fanout, current)
 		if !ok && s.extendQueuedAttempt(current, header.Key) {
 			for _, member := range view.GetMembers(current.resetTransientFailures()) {
 				wholeReceivers = slices.DeleteFunc(wholeReceivers, func(other *identity.Member) bool { return other == member })
@@ -240,17 +237,13 @@ func (s *Writer) collectReceipts(view *membership.View, current *attempt, header
 		if reply.GetStatus() != wire.StatusOK {
 			continue
 		}
-		receipt := wire.Receipt{Member: reply.Peer.Position()}
-		if header.Mode == wire.WriteTagged {
-			tagged, _ := rpc.Decode[wire.WriteReply](reply)
-			if tagged == nil {
-				continue
-			}
-			receipt.Tag = tagged.Tag
+		if header.Mode != wire.WriteTagged {
+			current.receipts.AddReceipt(reply.Peer.Position())
+		} else if decoded, _ := rpc.Decode[wire.WriteReply](reply); decoded != nil && current.receipts.AddReceipt(reply.Peer.Position()) {
+			tagged = append(tagged, wire.Receipt{Member: reply.Peer.Position(), Tag: decoded.Tag})
 		}
-		receipts = append(receipts, receipt)
 	}
-	return receipts
+	return tagged
 }
 
 // extendQueuedAttempt gives current more time if it has timed out on a saturated uplink or on slow disks, where a retry would queue behind its own copies.
@@ -267,7 +260,7 @@ func (s *Writer) extendQueuedAttempt(current *attempt, key record.Key) bool {
 }
 
 // resetTransientFailures clears the replies of the members that an extended attempt must ask again, because the disks that it awaits may hang, and returns them.
-// None has a receipt or a pending request, so no receipt counts twice. It returns none on a saturated uplink.
+// None has a receipt or a pending request. It returns none on a saturated uplink.
 func (a *attempt) resetTransientFailures() (failed []placement.Position) {
 	if a.isQueued {
 		return nil
@@ -290,12 +283,12 @@ func (a *attempt) isAwaitingDisks(view *membership.View, key record.Key) bool {
 			storingCount++
 		}
 	}
-	return storingCount+a.countStatus(wire.StatusOK) >= quorum.Write && slices.Equal(a.group, view.Ring.FindGroup(key))
+	return a.receipts.IsQuorum(storingCount+a.countStatus(wire.StatusOK)) && slices.Equal(a.group, view.Ring.FindGroup(key))
 }
 
 // hasResponsiveQuorum reports whether a quorum has stored the record, has refused it for a full queue, or is in storing.
 func (a *attempt) hasResponsiveQuorum(storing []placement.Position) bool {
-	return a.countStatus(wire.StatusOK)+a.countStatus(wire.StatusBusy)+a.countStatus(wire.StatusNoCredit)+len(storing) >= quorum.Write
+	return a.receipts.IsQuorum(a.countStatus(wire.StatusOK) + a.countStatus(wire.StatusBusy) + a.countStatus(wire.StatusNoCredit) + len(storing))
 }
 
 // listStoringMembers returns the members that have reported their copy and given no other reply.
@@ -310,13 +303,13 @@ func (a *attempt) listStoringMembers(self placement.Position) (storing []placeme
 }
 
 // receiveWriteReply returns the next reply of current, or false once a retry is better than waiting.
-func (s *Writer) receiveWriteReply(fanout *rpc.Fanout, current *attempt, receiptCount int) (rpc.Reply, bool) {
+func (s *Writer) receiveWriteReply(fanout *rpc.Fanout, current *attempt) (rpc.Reply, bool) {
 	timeout := current.deadline.Sub(s.Runtime.Now())
 	if current.countStatus(wire.StatusNoCredit) > quorum.MaxMissing {
 		return rpc.Reply{}, false
 	}
 	// Views converge, and a newcomer starts to give receipts, a few round trips after a take-over.
-	if current.tableSync != nil || receiptCount+current.countStatus(wire.StatusNotVoting) >= quorum.Write {
+	if current.tableSync != nil || current.receipts.IsQuorum(current.receipts.CountReceipts()+current.countStatus(wire.StatusNotVoting)) {
 		return fanout.ReceiveUnlessStalled(fanout.LimitOptionalWait(timeout))
 	}
 	if reply, ok := fanout.ReceiveUnlessStalled(timeout); ok {

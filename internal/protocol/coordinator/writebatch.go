@@ -15,7 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
-	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
+	"github.com/fenwick-commons/fenwick/internal/rules/writequorum"
 )
 
 // A batch is one attempt with one request for each member. Whatever it leaves undone takes the path of a single record,
@@ -31,18 +31,17 @@ type batchedWrite struct {
 	record.Record
 	group    placement.Group
 	groupID  placement.GroupID
-	revoked  revocation.Holders
-	replicas []placement.Position
+	receipts writequorum.ReceiptTally
 	// unasked are the members of group that have had no request, and pendingCount is the number of the others that have not replied.
 	unasked      []placement.Position
 	pendingCount int
 }
 
 func (w *batchedWrite) canBeSaved() bool {
-	return !w.isSaved() && w.revoked.IsSaved(len(w.replicas)+w.pendingCount+len(w.unasked))
+	return !w.isSaved() && w.receipts.IsQuorum(w.receipts.CountReceipts()+w.pendingCount+len(w.unasked))
 }
 
-func (w *batchedWrite) isSaved() bool { return w.revoked.IsSaved(len(w.replicas)) }
+func (w *batchedWrite) isSaved() bool { return w.receipts.IsSaved() }
 
 // takeUnasked returns the first count of the unasked members, or all of them, which then count as pending.
 func (w *batchedWrite) takeUnasked(count int) (receivers []placement.Position) {
@@ -71,7 +70,8 @@ func (writes batchedWrites) startAttempt(view *membership.View) {
 		if index == 0 || !slices.Equal(group, writes[index-1].group) {
 			groupID = group.ComputeID()
 		}
-		*write = batchedWrite{Record: write.Record, group: group, groupID: groupID, revoked: view.Revocations.FindHolders(write.Key), unasked: group}
+		receipts := writequorum.NewReceiptTally(group, view.Revocations.FindHolders(write.Key))
+		*write = batchedWrite{Record: write.Record, group: group, groupID: groupID, receipts: receipts, unasked: group}
 	}
 }
 
@@ -88,7 +88,7 @@ func (s *Writer) WriteRecords(items []record.Record) []api.WriteOutcome {
 	distinct, tasks := make([]api.WriteOutcome, len(writes)), sched.NewTaskGroup(s.Runtime, len(writes))
 	for index, write := range writes {
 		if write.isSaved() {
-			distinct[index].Result = api.WriteResult{Key: write.Key, Size: len(write.Data), Replicas: write.replicas}
+			distinct[index].Result = api.WriteResult{Key: write.Key, Size: len(write.Data), Replicas: write.receipts.ListMembers()}
 			continue
 		}
 		if hasSavedRecord { // A stalled group must not delay the other records' results, or keep their share of the gateway's budget.
@@ -114,16 +114,20 @@ func (s *Writer) checkGroupResponds(write *batchedWrite) error {
 	}
 	failed := attempt{group: write.group}
 	for index, member := range view.GetMembers(write.group) {
-		if slices.Contains(write.replicas, member.Position()) || !s.Client.GetHealth(member).IsStalled {
+		if write.receipts.HasReceipt(member.Position()) || !s.Client.GetHealth(member).IsStalled {
 			failed.statuses[index] = wire.StatusOK
 		}
 	}
 	responsiveCount := failed.countStatus(wire.StatusOK)
-	if responsiveCount >= quorum.Write {
+	if write.receipts.IsQuorum(responsiveCount) {
 		return nil
 	}
-	cause := fmt.Errorf("write record %s: %w: %d of %d required members respond", write.Key, s.classifyFailure(), responsiveCount, quorum.Write)
-	return failed.newQuorumError(cause, wire.StatusOK)
+	cause := s.classifyFailure()
+	if revoked := write.receipts.ListBlockingRevocations(responsiveCount); revoked != nil {
+		cause = newRevokedHoldersError(revoked)
+	}
+	failure := fmt.Errorf("write record %s: %w: %d of %d required members respond", write.Key, cause, responsiveCount, write.receipts.GetRequiredCount())
+	return failed.newQuorumError(failure, wire.StatusOK)
 }
 
 // attemptBatch sends those of writes that would go directly to their groups, unless the uplink is too slow for all of them at once.
@@ -149,7 +153,7 @@ func (s *Writer) attemptBatch(writes batchedWrites) {
 	}
 }
 
-// collectBatchReceipts sets the replicas of writes. It returns false if it has stopped waiting for a reply that could save one.
+// collectBatchReceipts sets the receipts of writes. It returns false if it has stopped waiting for a reply that could save one.
 func (s *Writer) collectBatchReceipts(view *membership.View, writes batchedWrites) bool {
 	writesByMember := map[placement.Position]batchedWrites{}
 	writes.startAttempt(view)
@@ -183,7 +187,7 @@ func (writes batchedWrites) addReply(reply rpc.Reply) []wire.Status {
 	for index, status := range statuses {
 		if write := writes[index]; write.group.Contains(position) {
 			if write.pendingCount--; status == wire.StatusOK {
-				write.replicas = append(write.replicas, position)
+				write.receipts.AddReceipt(position)
 			}
 		}
 	}

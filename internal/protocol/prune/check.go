@@ -19,7 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
-	"github.com/fenwick-commons/fenwick/internal/rules/revocation"
+	"github.com/fenwick-commons/fenwick/internal/rules/writequorum"
 )
 
 const (
@@ -181,7 +181,8 @@ func (c *copyCheck) challengeGroups(view *membership.View) bool {
 	copiesByHolder := map[placement.Position][]*challengedCopy{}
 	for _, entry := range c.listPending() {
 		group := view.Ring.FindGroup(entry.Key)
-		current := &challengedRecord{checkedRecord: c.findRecord(entry.Key), groupID: group.ComputeID(), revoked: view.Revocations.FindHolders(entry.Key)}
+		current := &challengedRecord{checkedRecord: c.findRecord(entry.Key), groupID: group.ComputeID()}
+		current.receipts = writequorum.NewReceiptTally(group, view.Revocations.FindHolders(entry.Key))
 		for _, holder := range view.GetMembers(group) {
 			added := &challengedCopy{challengedRecord: current, holder: holder, status: wire.StatusBusy}
 			current.copies, copiesByHolder[holder.Position()] = append(current.copies, added), append(copiesByHolder[holder.Position()], added)
@@ -207,9 +208,9 @@ func (c *copyCheck) challengeGroups(view *membership.View) bool {
 // challengedRecord is a record in one round.
 type challengedRecord struct {
 	*checkedRecord
-	groupID placement.GroupID
-	revoked revocation.Holders
-	copies  []*challengedCopy
+	groupID  placement.GroupID
+	receipts writequorum.ReceiptTally
+	copies   []*challengedCopy
 }
 
 // challengedCopy is one holder's answer for a record. Only that holder's task writes it.
@@ -289,13 +290,13 @@ func (c *copyCheck) requestProofs(self placement.Position, copies []*challengedC
 // updateResult replaces the record's result, unless that would replace a saved one by an error.
 func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 	result := api.CopyCheck{Key: r.result.Key, Provers: []placement.Position{}}
-	answerCount, receiptCount, isDisputed, unfinishedText := 0, 0, false, textTimeout
+	answerCount, isDisputed, unfinishedText := 0, false, textTimeout
 	r.stalledHolders, r.hasSkippedHolder = nil, false
 	for _, current := range r.copies {
 		switch current.status {
 		case wire.StatusOK:
 			if answerCount, result.Provers = answerCount+1, append(result.Provers, current.holder.Position()); current.mayGiveReceipt {
-				receiptCount++
+				r.receipts.AddReceipt(current.holder.Position())
 			}
 		case wire.StatusNotHeld:
 			answerCount++
@@ -312,17 +313,17 @@ func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 			r.stalledHolders = append(r.stalledHolders, current.holder)
 		}
 	}
-	if result.Saved = r.revoked.IsSaved(receiptCount); result.Saved {
+	if result.Saved = r.receipts.IsSaved(); result.Saved {
 		result.AwaitedMembers = nil
 	}
 	// A member proves its copy without a receipt only during a change of the group: its take-over is unconfirmed or, before the
 	// release that reports a mismatch there, its view has changed during the read.
-	lacksOnlyReceipts := !result.Saved && r.revoked.IsSaved(len(result.Provers))
+	lacksOnlyReceipts := !result.Saved && r.receipts.IsQuorum(len(result.Provers))
 	r.needsChallenge = isDisputed || lacksOnlyReceipts || len(result.Provers) < quorum.GroupSize && !isGroupCurrent
 	switch {
 	case r.needsChallenge && !result.Saved:
 		result.Error = textViewMismatch
-	case result.UnfinishedCount > 0 && !r.revoked.IsSaved(answerCount):
+	case result.UnfinishedCount > 0 && !r.receipts.IsQuorum(answerCount):
 		result.Error = unfinishedText
 	}
 	if result.Error == "" || !r.result.Saved {

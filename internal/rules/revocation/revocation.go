@@ -40,11 +40,8 @@ func (h Holders) getMaxMissingCount() int {
 	return min(count, quorum.MaxMissing)
 }
 
-// GetWriteQuorum returns the number of receipts at which a record is saved. Above quorum.GroupSize, no write can succeed.
+// GetWriteQuorum returns the number of receipts at which a writequorum.ReceiptTally counts a record as saved. Above quorum.GroupSize, no write can succeed.
 func (h Holders) GetWriteQuorum() int { return quorum.GroupSize - h.getMaxMissingCount() }
-
-// IsSaved is the only definition of "saved": receiptCount distinct members of one close group have the record on their disks, and may give receipts.
-func (h Holders) IsSaved(receiptCount int) bool { return receiptCount >= h.GetWriteQuorum() }
 
 // Index finds the Holders of a key in one member table. It is immutable, and the zero value has no revocation.
 type Index struct {
