@@ -84,6 +84,12 @@ func (b *browser) waitForValue(expression string, expected ...string) {
 func (b *browser) waitForPage(name string, expected ...string) {
 	b.t.Helper()
 	b.waitForValue("document.body.innerText", expected...)
+	b.saveScreenshots(name)
+	b.waitForValue(fmt.Sprintf(`"overflowing [" + [...document.querySelectorAll("body *:not(.scrolling *, svg *)")].filter(element => element.getBoundingClientRect().right > %d).map(element => element.outerHTML) + "]"`, phoneWidth), "overflowing []")
+	b.waitForValue(`/NaN|undefined/.test(document.body.innerText)`, "false")
+}
+
+func (b *browser) saveScreenshots(name string) {
 	if *screenshotDirectory != "" {
 		for _, width := range []int64{desktopWidth, phoneWidth} {
 			b.runSteps(chromedp.EmulateViewport(width, 700, chromedp.EmulateMobile))
@@ -92,8 +98,6 @@ func (b *browser) waitForPage(name string, expected ...string) {
 			requireNoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", name, width)), content, 0o644))
 		}
 	}
-	b.waitForValue(fmt.Sprintf(`"overflowing [" + [...document.querySelectorAll("body *:not(.scrolling *, svg *)")].filter(element => element.getBoundingClientRect().right > %d).map(element => element.outerHTML) + "]"`, phoneWidth), "overflowing []")
-	b.waitForValue(`/NaN|undefined/.test(document.body.innerText)`, "false")
 }
 
 func checkContains(actual string, expected ...string) error {
@@ -104,6 +108,18 @@ func checkContains(actual string, expected ...string) error {
 	}
 	return nil
 }
+
+// minimalPDF has one line of text. Viewers rebuild its missing index.
+const minimalPDF = `%PDF-1.4
+1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj
+2 0 obj <</Type/Pages/Kids[3 0 R]/Count 1>> endobj
+3 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 300 100]/Contents 4 0 R/Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>> endobj
+4 0 obj <</Length 40>> stream
+BT /F 24 Tf 20 40 Td (Objection 7) Tj ET
+endstream endobj
+trailer <</Root 1 0 R>>
+%%EOF
+`
 
 func TestBrowserOpensEachFileType(t *testing.T) {
 	t.Parallel()
@@ -125,7 +141,7 @@ func TestBrowserOpensEachFileType(t *testing.T) {
 		{"page.html", "<!doctype html>" + script, bodyText, script},
 		{"drawing.svg", `<svg xmlns="http://www.w3.org/2000/svg">` + script + "</svg>", bodyText, script},
 		{"picture.png", picture.String(), "document.images[0].naturalWidth", "37"},
-		{"filing.pdf", "%PDF-1.4\n%%EOF\n", "", ""},
+		{"filing.pdf", minimalPDF, "document.contentType", "application/pdf"},
 		{"large.zip", strings.Repeat("PK", 1<<20), "", ""},
 	}
 	input := t.TempDir()
@@ -139,6 +155,7 @@ func TestBrowserOpensEachFileType(t *testing.T) {
 		b.runSteps(chromedp.Navigate(rootURL+"/files"), chromedp.Click(`a[href="./`+file.name+`"]`))
 		if file.expression != "" {
 			b.waitForValue(file.expression, file.expected)
+			b.saveScreenshots("file-" + file.name)
 			continue
 		}
 		waitUntil(t, func() error {
@@ -148,9 +165,15 @@ func TestBrowserOpensEachFileType(t *testing.T) {
 			return nil
 		})
 	}
-	b.waitForPage("listing", "large.zip", "2.0 MiB", "15 B")
+	b.waitForPage("listing", "large.zip", "2.0 MiB", "375 B")
 	b.runSteps(chromedp.Click(`a[href="../"]`))
 	b.waitForValue(`[...document.links].map(link => link.text) + "."`, "files/.")
+	b.runSteps(chromedp.Navigate(rootURL+"/files/"), chromedp.Click(`a[href*="deposit"]`))
+	b.waitForPage("listing-checked", "files", "holders have just proved", "Browse the files")
 	b.runSteps(chromedp.Navigate(rootURL + "/<b>absent"))
 	b.waitForPage("error", "nothing at this address", "<b>absent")
+	b.runSteps(chromedp.Click(`a[href$="deposit"]`))
+	b.waitForValue("document.body.innerText", "Deposit a file")
+	b.runSteps(chromedp.Navigate(gateway + "/v1/records/" + strings.Repeat("0", 64)))
+	b.waitForPage("absent-key", "its SHA-256 cannot find")
 }

@@ -137,7 +137,7 @@ func TestCitizenDepositsAndLooksUpInBrowser(t *testing.T) {
 	}
 
 	b.openPage(pageURL + "#" + root)
-	b.waitForPage("lookup-sample", name, "45.6 MB", "of 7 holders have just proved", "64 of its parts, chosen at random")
+	b.waitForPage("lookup-sample", name, "45.6 MB", "of 7 holders have just proved", "64 of its parts")
 	b.pressKeyOn("download", kb.Enter)
 	downloaded, err := os.ReadFile(b.waitForDownload(name))
 	if err != nil || !bytes.Equal(downloaded, content) {
@@ -164,7 +164,7 @@ func TestCitizenDepositsAndLooksUpInBrowser(t *testing.T) {
 	b.runSteps(chromedp.SetUploadFiles("#receipt-file", []string{listReceiptPath}))
 	b.waitForValue("document.body.innerText", "several separate files")
 
-	for input, expected := range map[string]string{"hello": "not the link", strings.Repeat("A", 64): "no such deposit"} {
+	for input, expected := range map[string]string{"hello": "not the link", strings.Repeat("A", 64): "its SHA-256 cannot find", "bafkrei" + strings.Repeat("a", 52): "no such deposit"} {
 		b.openPage(pageURL)
 		b.pressKeyOn("reference", input+kb.Enter)
 		b.waitForPage("lookup-"+strings.ReplaceAll(expected, " ", "-"), expected)

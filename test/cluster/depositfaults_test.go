@@ -45,6 +45,7 @@ func TestDepositPageIsGreenOnlyForWhatItHasChecked(t *testing.T) {
 	const name = "report #1 100%.pdf"
 	content := bytes.Repeat([]byte("report"), tree.ChunkBytes/3)
 	requireNoError(t, os.WriteFile(filepath.Join(input, name), content, 0o644))
+	requireNoError(t, os.WriteFile(filepath.Join(input, "many%20more"), []byte("0"), 0o644))
 	receiptPath := filepath.Join(t.TempDir(), "receipt")
 	root := runCommand(t, "import", "--gateway", gateway, "--receipt", receiptPath, input)
 
@@ -55,6 +56,12 @@ func TestDepositPageIsGreenOnlyForWhatItHasChecked(t *testing.T) {
 
 	b.fillField("reference", "/ipfs/"+root+"/never-deposited.pdf")
 	b.expectVerdict("absent-path", "bad", "no such file", "never-deposited.pdf")
+	// A typed path is literal, unless only its unescaped form exists.
+	for typed, expected := range map[string]string{"many%20more": "[many%20more]", "m%61ny/7": "[7]"} {
+		b.fillField("reference", root+"/"+typed)
+		b.waitForValue(`"[" + document.getElementById("result-name").textContent + "]"`, expected)
+		b.expectVerdict("typed-path", "good")
+	}
 	b.fillField("reference", root+"/"+name)
 	b.expectVerdict("path", "good", name, "524.3 kB")
 	b.runSteps(chromedp.Reload())

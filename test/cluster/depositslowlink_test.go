@@ -15,7 +15,7 @@ import (
 // simulateDeposit is a JavaScript function that deposits 40 chunks in virtual time, over an uplink with getRate(seconds) bytes/s.
 // An upload that falls 15 s behind 32 KiB/s gets a 408 or, with resetsConnection, a network error.
 const simulateDeposit = `async (getRate, resetsConnection) => {
-	const { Deposit, Session } = await import("./deposit-client.js");
+	const { Session } = await import("./deposit-client.js"), { Deposit } = await import("./deposit-upload.js");
 	const chunkBytes = 256 << 10, stepMilliseconds = 100, timers = new Set(), uploads = new Set();
 	let now = 0, outcome, timeoutCount = 0, lastPeakCount = 0;
 	performance.now = () => now;
@@ -26,7 +26,7 @@ const simulateDeposit = `async (getRate, resetsConnection) => {
 	fetch = async (_, { body }) => body ? new Promise((resolve, reject) => uploads.add({ size: body.byteLength, sentBytes: 0, startedAt: now, resolve, reject }))
 		: createResponse(200, { remaining_bytes: null });
 	const file = { name: "file", size: 40 * chunkBytes, slice: () => ({ arrayBuffer: async () => new ArrayBuffer(chunkBytes) }) };
-	new Deposit(file).saveFile(new Session({ retrySeconds: 120 }), () => {}).then(() => { outcome = "saved"; }, error => { outcome = error.message; });
+	new Deposit(file).saveFile(new Session(), () => {}).then(() => { outcome = "saved"; }, error => { outcome = error.message; });
 	for (const channel = new MessageChannel(); !outcome && now < 3_600_000; now += stepMilliseconds) {
 		await new Promise(resolve => { channel.port1.onmessage = resolve; channel.port2.postMessage(null); });
 		for (const timer of timers) if (timer.dueAt <= now && timers.delete(timer)) timer.run();

@@ -35,6 +35,8 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"error"`
+	// Hint, if set, names a likely mistake of the client.
+	Hint string `json:"hint,omitempty"`
 	// AwaitedMembers are the members of the record's close group that gave no receipt or vote.
 	AwaitedMembers []placement.Position `json:"awaited_members,omitempty"`
 }

@@ -59,9 +59,10 @@ func checkBothWays(t *testing.T, guard *Guard, path, content string) error {
 	return err
 }
 
-func TestSecretsAreRefused(t *testing.T) {
+// createSecretFiles returns the content of each by its name.
+func createSecretFiles() map[string]string {
 	digits := strings.Repeat("Ab3", 40)
-	for name, content := range map[string]string{
+	return map[string]string{
 		"Ed25519":            nodeKey,
 		"RSA":                rsaKey,
 		"SEC 1":              encodeArmor("EC PRIVATE KEY", must(x509.MarshalECPrivateKey(ecdsaKey)), nil),
@@ -91,7 +92,11 @@ func TestSecretsAreRefused(t *testing.T) {
 		"admin.token":        "swordfish",
 		"node.key":           nodeKey[5:],
 		"Authority.key":      nodeKey[5:],
-	} {
+	}
+}
+
+func TestSecretsAreRefused(t *testing.T) {
+	for name, content := range createSecretFiles() {
 		t.Run(name, func(t *testing.T) {
 			if err := checkBothWays(t, &Guard{}, "home/"+name, content); !errors.Is(err, ErrSecret) {
 				t.Errorf("CheckFile returned %v, expected ErrSecret", err)
@@ -100,11 +105,11 @@ func TestSecretsAreRefused(t *testing.T) {
 	}
 }
 
-func TestOrdinaryFilesAreAccepted(t *testing.T) {
+func createOrdinaryFiles() map[string]string {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate := must(x509.CreateCertificate(rand.Reader, template, template, edwardsKey.Public(), edwardsKey))
 	const header, footer = "-----BEGIN PRIVATE KEY-----\n", "\n-----END PRIVATE KEY-----\n"
-	for name, content := range map[string]string{
+	return map[string]string{
 		"empty":                 "",
 		"certificate":           encodeArmor("CERTIFICATE", certificate, nil),
 		"certificate in DER":    string(certificate),
@@ -125,7 +130,11 @@ func TestOrdinaryFilesAreAccepted(t *testing.T) {
 		"admin.token":           "\n",
 		"slides.key":            "PK\x03\x04",
 		"node.key":              string(appendRandomBytes("PK\x03\x04", 3*maxKeyFileBytes)),
-	} {
+	}
+}
+
+func TestOrdinaryFilesAreAccepted(t *testing.T) {
+	for name, content := range createOrdinaryFiles() {
 		t.Run(name, func(t *testing.T) {
 			if err := checkBothWays(t, &Guard{}, name, content); err != nil {
 				t.Error(err)

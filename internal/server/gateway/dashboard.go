@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"embed"
 	"net/http"
 	"slices"
 	"strconv"
@@ -25,25 +24,7 @@ const (
 	neighborCount    = quorum.GroupSize - 1
 	maxBlockerCount  = 32
 	recentBatchCount = 10
-
-	// dashboardPolicy may allow 'self', because stored content never has a script or stylesheet type and nosniff is set.
-	dashboardPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 )
-
-//go:embed assets
-var assets embed.FS
-
-func newAssetHandler(name, contentType string) handler {
-	return func(w http.ResponseWriter, _ *http.Request) error {
-		content, err := assets.ReadFile("assets/" + name)
-		if err != nil {
-			return err
-		}
-		w.Header().Set("Content-Security-Policy", dashboardPolicy)
-		writeBody(w, http.StatusOK, []string{contentType}, content)
-		return nil
-	}
-}
 
 type surplusSample struct {
 	UnixSeconds  int64 `json:"unix_seconds"`

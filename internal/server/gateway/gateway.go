@@ -162,7 +162,7 @@ func New(config Config) *Gateway {
 }
 
 func (g *Gateway) listRoutes() map[string]handler {
-	return map[string]handler{
+	routes := map[string]handler{
 		"POST /v1/records":         g.writeRecord,
 		"PUT /v1/records/{key}":    g.writeRecord,
 		"GET /v1/records/{key}":    g.readRecord,
@@ -188,20 +188,9 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /ipfs/{path...}":      g.serveTree,
 		"GET /ipfs":                g.serveTree, // The ServeMux would redirect to an absolute path.
 		"GET /v1/dashboard":        g.work.limitDocument(g.serveDashboard),
-		"GET /{$}":                 newAssetHandler("dashboard.html", "text/html; charset=utf-8"),
-		"GET /dashboard.js":        newAssetHandler("dashboard.js", "text/javascript; charset=utf-8"),
-		"GET /dashboard.css":       newAssetHandler("dashboard.css", "text/css; charset=utf-8"),
-		"GET /openapi.yaml":        newAssetHandler("openapi.yaml", "application/yaml"),
 		"GET /metrics":             g.work.limitDocument(g.metrics.serve),
 		"GET /healthz":             g.serveLiveness,
 		"GET /readyz":              g.serveReadiness,
-
-		"GET /deposit":            newAssetHandler("deposit.html", "text/html; charset=utf-8"),
-		"GET /deposit.css":        newAssetHandler("deposit.css", "text/css; charset=utf-8"),
-		"GET /deposit.js":         newAssetHandler("deposit.js", "text/javascript; charset=utf-8"),
-		"GET /deposit-client.js":  newAssetHandler("deposit-client.js", "text/javascript; charset=utf-8"),
-		"GET /deposit-receipt.js": newAssetHandler("deposit-receipt.js", "text/javascript; charset=utf-8"),
-		"GET /deposit-tree.js":    newAssetHandler("deposit-tree.js", "text/javascript; charset=utf-8"),
 
 		"POST /v1/members/probe":                      requireOperator(g.probeMembers),
 		"PUT /v1/members/snapshot":                    requireOperator(g.applySnapshot),
@@ -209,6 +198,8 @@ func (g *Gateway) listRoutes() map[string]handler {
 		"GET /v1/members/{position}/prune-log":        g.work.limitDocument(g.listMemberLog),
 		"GET /v1/members/{position}/prune-log/{name}": g.documentBudget.limitStream(g.work.limitDocument(g.serveMemberLogFile)),
 	}
+	addAssetRoutes(routes)
+	return routes
 }
 
 // Serve accepts connections on listener until it fails, or until Close is called, after which it returns nil.

@@ -12,8 +12,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
-const pdfType = "application/pdf"
-
 // selectMediaType returns a type for the file name that a browser never executes. HTML and SVG are shown as source.
 func selectMediaType(name string, file *io.SectionReader) (string, error) {
 	switch extension := strings.TrimPrefix(strings.ToLower(path.Ext(name)), "."); extension {
@@ -26,7 +24,7 @@ func selectMediaType(name string, file *io.SectionReader) (string, error) {
 	case "png", "gif", "webp", "avif":
 		return "image/" + extension, nil
 	case "pdf":
-		return pdfType, nil
+		return "application/pdf", nil // A browser's viewer runs a PDF's scripts in its own sandbox, without access to any page of the gateway.
 	}
 	return binaryType[0], nil
 }

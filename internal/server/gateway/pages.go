@@ -36,7 +36,9 @@ var loadPages = sync.OnceValue(func() *template.Template { return template.Must(
 type listingPage struct {
 	Path      string
 	HasParent bool
-	Items     iter.Seq[listingItem]
+	// DepositURL is empty for a client that is no browser, which may follow every link.
+	DepositURL string
+	Items      iter.Seq[listingItem]
 	// AlternativePrefixes each give a further link to every item.
 	AlternativePrefixes []string
 }
@@ -44,7 +46,12 @@ type listingPage struct {
 // listingItem is one entry of a directory. A symbolic link has a Target instead of a URL.
 type listingItem struct{ Name, URL, Target, Detail string }
 
-type errorPage struct{ Title, Advice, Message string }
+type errorPage struct{ Title, Advice, Message, DepositURL string }
+
+// formatDepositURL returns the link from the response to r to the deposit page. It is relative, to keep a proxy's path prefix.
+func formatDepositURL(r *http.Request) string {
+	return "./" + strings.Repeat("../", computeDepth(r.URL.EscapedPath())) + "deposit"
+}
 
 var adviceByCode = map[schema.Code]string{
 	schema.CodeNotFound:    "The archive has nothing at this address.",
@@ -88,6 +95,9 @@ func serveDirectory(w *treeResponse, r *http.Request) error {
 	}
 	var itemErr error
 	page := listingPage{Path: strings.ToValidUTF8(r.URL.Path, "\ufffd"), HasParent: len(w.names) > 0, AlternativePrefixes: listAlternativeLinkPrefixes(r)}
+	if isFromBrowser(r) {
+		page.DepositURL = formatDepositURL(r) + "#" + strings.TrimPrefix(r.URL.EscapedPath(), "/ipfs/")
+	}
 	page.Items = func(yield func(listingItem) bool) {
 		if r.Method != http.MethodHead {
 			itemErr = yieldItems(w, yield)

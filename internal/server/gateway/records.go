@@ -15,7 +15,10 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
-const recordPathPrefix = "/v1/records/"
+const (
+	recordPathPrefix = "/v1/records/"
+	absentKeyHint    = "A file above 256 KiB that was imported or deposited on the page is stored in parts, which its SHA-256 cannot find. Use /ipfs/CID."
+)
 
 func parseKey(r *http.Request) (record.Key, error) {
 	key, err := record.ParseKey(strings.TrimPrefix(r.URL.Path, recordPathPrefix))

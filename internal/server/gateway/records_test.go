@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -34,5 +35,12 @@ func TestOverloadedNodeRefusesAnUploadBeforeItsBody(t *testing.T) {
 			t.Errorf("POST %s: the first status is %d, expected 429", path, response.StatusCode)
 		}
 		expectHeader(t, response.Header, "Retry-After", "1")
+	}
+}
+
+func TestAbsentKeyHintsAtImportedFiles(t *testing.T) {
+	response := expectStatus(t, New(Config{Node: fakenode.New()}), newRequest("GET", "/v1/records/"+strings.Repeat("0", 64), nil), 404)
+	if !strings.Contains(response.Body.String(), `"hint":"A file above 256 KiB`) {
+		t.Errorf("the body is %s, expected a hint", response.Body)
 	}
 }

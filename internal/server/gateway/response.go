@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -117,11 +119,16 @@ func (g *Gateway) writeError(w http.ResponseWriter, r *http.Request, err error) 
 		g.logger.Error("gateway request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 	}
 	message := string(g.access.redactHosts(w, r, []byte(err.Error())))
+	hint := ""
+	if code == schema.CodeNotFound && strings.HasPrefix(r.URL.Path, recordPathPrefix) {
+		hint = absentKeyHint
+	}
 	if status := statusByCode[code]; isFromBrowser(r) {
-		_ = writePage(w, status, "error", errorPage{http.StatusText(status), adviceByCode[code], message}) // The client has gone.
+		page := errorPage{Title: http.StatusText(status), Advice: cmp.Or(hint, adviceByCode[code]), Message: message, DepositURL: formatDepositURL(r)}
+		_ = writePage(w, status, "error", page) // The client has gone.
 		return
 	}
-	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: message, AwaitedMembers: api.ListAwaitedMembers(err)}) // Strings always encode.
+	_ = writeJSON(w, statusByCode[code], schema.Error{Code: code, Message: message, Hint: hint, AwaitedMembers: api.ListAwaitedMembers(err)}) // Strings always encode.
 }
 
 // writeJSON returns an error only if document cannot be encoded. A failed write means that the client has gone.

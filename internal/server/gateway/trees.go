@@ -89,9 +89,6 @@ func serveFile(w *treeResponse, r *http.Request, id cid.Cid, size int64) error {
 	if err != nil {
 		return err
 	}
-	if mediaType == pdfType { // A browser's viewer would run the document's scripts.
-		w.Header().Set("Content-Disposition", "attachment")
-	}
 	if id.Type() == cid.Raw {
 		if key, err := tree.ExtractKey(id); err == nil {
 			w.Header().Set("Repr-Digest", formatDigest(key))

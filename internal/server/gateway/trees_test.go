@@ -119,7 +119,7 @@ func TestListingSurvivesUnavailableEntry(t *testing.T) {
 	for accepted, expected := range map[string]string{"text/html": `"./large">large</a><td>unavailable`, "*/*": `"./large/">large</a><td>unavailable`} {
 		response := expectStatus(t, g, newRequest("GET", root+"/", nil, "Accept", accepted), 200)
 		expectHeader(t, response.Header(), "Cache-Control", "no-store")
-		if page := response.Body.String(); !strings.Contains(page, expected) || !strings.Contains(page, "small</a><td>4 B") || strings.Contains(page, "../") {
+		if page := response.Body.String(); !strings.Contains(page, expected) || !strings.Contains(page, "small</a><td>4 B") || strings.Contains(page, `"../"`) {
 			t.Errorf("expected %s, the size of the other file and no parent in:\n%s", expected, page)
 		}
 	}
@@ -134,4 +134,27 @@ func TestCharacterSplitByPrefixIsUTF8(t *testing.T) {
 
 func (g *Gateway) fetchBlock(_ context.Context, key record.Key) ([]byte, error) {
 	return g.node.ReadRecord(key, api.AdmitAll)
+}
+
+func TestOnlyABrowserGetsTheLinkBackFromAListing(t *testing.T) {
+	node := fakenode.New()
+	root := importFiles(t, node, map[string][]byte{"report.pdf": []byte("%PDF-1.4")})
+	g := New(Config{Node: node})
+	for accepted, expected := range map[string]bool{"text/html": true, "*/*": false} {
+		page := expectStatus(t, g, newRequest("GET", root+"/", nil, "Accept", accepted), 200).Body.String()
+		if strings.Contains(page, `href="./../../deposit#`+strings.TrimPrefix(root, "/ipfs/")) != expected {
+			t.Errorf("a client that accepts %s gets the link: %v, in:\n%s", accepted, !expected, page)
+		}
+	}
+}
+
+func TestPDFIsInlineAndSandboxed(t *testing.T) {
+	node := fakenode.New()
+	root := importFiles(t, node, map[string][]byte{"report.pdf": []byte("<script></script>")})
+	header := expectStatus(t, New(Config{Node: node}), newRequest("GET", root+"/report.pdf", nil), 200).Header()
+	for name, expected := range map[string]string{
+		"Content-Type": "application/pdf", "Content-Disposition": "", "X-Content-Type-Options": "nosniff", "Content-Security-Policy": "sandbox allow-downloads",
+	} {
+		expectHeader(t, header, name, expected)
+	}
 }

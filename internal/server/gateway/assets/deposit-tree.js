@@ -4,7 +4,7 @@
 export const chunkBytes = 256 * 1024;
 export const rawCodec = 0x55, protobufCodec = 0x70;
 const maxLinkCount = 174;
-const directoryType = 1, fileType = 2, shardedDirectoryType = 5;
+const rawType = 0, directoryType = 1, fileType = 2, shardedDirectoryType = 5;
 const sha256Prefix = [0x12, 32];
 const base32Digits = "abcdefghijklmnopqrstuvwxyz234567";
 const base58Digits = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
@@ -25,13 +25,23 @@ export function formatCID(block) {
 }
 
 // findReference returns {root, names} for the first CID or key in text, which may be a link, and the path that follows it, or null.
-export function findReference(text) {
+// isKey is set for a key without a path.
+export function findReference(text, decode = decodeName) {
   const match = text.trim().match(/\b(?:(b[a-z2-7]{58})|(Qm[a-z1-9]{44})|([0-9a-f]{64}))\b(\/.*)?/i);
   const root = match && decodeReference(match);
   if (!root) return null;
-  const path = match[4] ?? "", isURL = text.includes("://");
-  const names = (isURL ? path.replace(/[?#].*/, "") : path).split("/").filter(Boolean).map(decodeName);
-  return names.some(name => name === "." || name === "..") ? null : { root, names }; // A browser would resolve those itself.
+  const path = match[4] ?? "";
+  const names = (isURL(text) ? path.replace(/[?#].*/, "") : path).split("/").filter(Boolean).map(decode);
+  const isKey = Boolean(match[3]) && names.length === 0;
+  return names.some(name => name === "." || name === "..") ? null : { root, names, isKey }; // A browser would resolve those itself.
+}
+
+const isURL = text => text.includes("://");
+
+// findTypedReference takes a path that is no URL literally. It may be a part of a link, so its fallback has the unescaped names.
+export function findTypedReference(text) {
+  const unescaped = findReference(text), literal = findReference(text, name => name);
+  return isURL(text) || !literal ? unescaped : { ...literal, fallback: /%[0-9a-f]{2}/i.test(text) ? unescaped : null };
 }
 
 function decodeName(name) {
@@ -63,34 +73,35 @@ const encodeInteger = (fieldNumber, value) => [fieldNumber * 8, ...encodeVarint(
 const encodeBytes = (fieldNumber, bytes) => [fieldNumber * 8 + 2, ...encodeVarint(bytes.length), ...bytes];
 const sumField = (blocks, field) => blocks.reduce((sum, block) => sum + block[field], 0);
 
-// saveNode saves a dag-pb block. totalBytes counts every block at and under one, and fileBytes only the content.
-async function saveNode(children, metadata, saveBlock) {
+// encodeNode returns a dag-pb block without its key. totalBytes counts every block at and under one, and fileBytes only the content.
+function encodeNode(children, metadata) {
   const links = children.flatMap(child => encodeBytes(2, [
     ...encodeBytes(1, encodeCID(child)), ...encodeBytes(2, new TextEncoder().encode(child.name ?? "")), ...encodeInteger(3, child.totalBytes),
   ]));
   const content = Uint8Array.from([...links, ...encodeBytes(1, metadata)]);
-  const key = await saveBlock(content);
-  const totalBytes = content.length + sumField(children, "totalBytes");
-  return { codec: protobufCodec, key, content, totalBytes, fileBytes: sumField(children, "fileBytes") };
+  return { codec: protobufCodec, content, totalBytes: content.length + sumField(children, "totalBytes"), fileBytes: sumField(children, "fileBytes") };
 }
 
+const encodeFileNode = children => encodeNode(children, [
+  ...encodeInteger(1, fileType), ...encodeInteger(3, sumField(children, "fileBytes")), ...children.flatMap(child => encodeInteger(4, child.fileBytes)),
+]);
+
 // saveTree links the saved chunks into a file under name in a directory. It returns the new blocks, with the directory first.
-export async function saveTree(name, chunks, saveBlock) {
-  const nodes = [];
-  let level = chunks;
-  while (level.length > 1) {
-    const parents = [];
-    for (let start = 0; start < level.length; start += maxLinkCount) {
-      const children = level.slice(start, start + maxLinkCount);
-      parents.push(await saveNode(children, [
-        ...encodeInteger(1, fileType), ...encodeInteger(3, sumField(children, "fileBytes")),
-        ...children.flatMap(child => encodeInteger(4, child.fileBytes)),
-      ], saveBlock));
-    }
-    nodes.push(...parents);
-    level = parents;
+// saveBlocks receives the contents of one level and its number, and returns their keys.
+export async function saveTree(name, chunks, saveBlocks) {
+  const levels = [];
+  const saveLevel = async nodes => {
+    const keys = await saveBlocks(nodes.map(node => node.content), levels.length);
+    levels.unshift(nodes.map((node, index) => ({ ...node, key: keys[index] })));
+    return levels[0];
+  };
+  let blocks = chunks;
+  while (blocks.length > 1) {
+    const length = Math.ceil(blocks.length / maxLinkCount);
+    blocks = await saveLevel(Array.from({ length }, (_, index) => encodeFileNode(blocks.slice(index * maxLinkCount, (index + 1) * maxLinkCount))));
   }
-  return [await saveNode([{ ...level[0], name }], encodeInteger(1, directoryType), saveBlock), ...nodes];
+  await saveLevel([encodeNode([{ ...blocks[0], name }], encodeInteger(1, directoryType))]);
+  return levels.flat();
 }
 
 export class InvalidBlockError extends Error {}
@@ -123,5 +134,8 @@ export function decodeNode(bytes) {
     return { ...block, name: new TextDecoder("utf-8", { ignoreBOM: true }).decode(link[2]?.[0]), totalBytes: link[3]?.[0] };
   });
   const isSharded = type === shardedDirectoryType;
-  return { links, isSharded, isDirectory: isSharded || type === directoryType, fileBytes: metadata[3]?.[0] };
+  return {
+    links, isSharded, isDirectory: isSharded || type === directoryType, isFile: type === fileType || type === rawType,
+    data: metadata[2]?.[0] ?? new Uint8Array(), fileBytes: metadata[3]?.[0], childSizes: metadata[4] ?? [],
+  };
 }

@@ -583,6 +583,7 @@ components:
             type: object
             required: [code, error]
             properties:
+              hint: {type: string, description: A likely mistake of the client.}
               code: {type: string, enum: [bad_request, hash_mismatch, unauthorized, forbidden, not_found, upload_timeout, refused, precondition_failed, range_not_satisfiable, too_large, unsupported_media_type, busy, quota_exceeded, withheld, internal, unavailable, group_full]}
               error: {type: string}
               awaited_members: *awaitedMembers

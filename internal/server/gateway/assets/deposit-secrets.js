@@ -1,0 +1,75 @@
+// Finds private keys and Fenwick's credentials in a file, by the rules of package secrets. A test compares the two.
+
+const windowBytes = 4 << 20, maxSecretBytes = 8 << 10, maxKeyFileBytes = 64 << 10;
+const privateKey = "a private key", token = "an access code", invitation = "an invitation code";
+const credentialNames = new Map([["node.key", privateKey], ["authority.key", privateKey], ["admin.token", token]]);
+
+// SecretError refuses a file before any of it is sent.
+export class SecretError extends Error {
+  constructor(kind) {
+    super(`the file has ${kind}`);
+    this.kind = kind;
+  }
+}
+
+// getMinKeyBytes returns the size from which a key that begins with the bytes start is not an abbreviation, or Infinity if it is no key.
+function getMinKeyBytes(start) {
+  const [tag, length, high, low] = Array.from(start, character => character.charCodeAt(0)), sequenceTag = 0x30, lastLineBytes = 30;
+  if (tag === sequenceTag && length < 0x80) return Math.max(length - lastLineBytes, 48);
+  if (tag === sequenceTag && length === 0x81) return high - lastLineBytes;
+  if (tag === sequenceTag && length === 0x82) return Math.min(256 * high + low - lastLineBytes, 384);
+  return start.startsWith("openssh-key-v1\0") || [0x94, 0x95, 0xc5].includes(tag) ? 192 : Infinity; // The tags are OpenPGP's.
+}
+
+// isArmoredKey reports whether text, which follows a header, is a whole key. It may be indented, quoted or escaped.
+function isArmoredKey(text) {
+  const [body] = text.split("-----", 1), lines = body.replace(/\\[nr]/g, "\n").replaceAll("\\/", "/").match(/[A-Za-z0-9+/]{40,}/g) ?? [];
+  let remainingBytes = lines.join("").length * 3 / 4;
+  if (body.includes("Proc-Type: 4,ENCRYPTED")) return remainingBytes >= 96;
+  return lines.some(line => {
+    const isKey = remainingBytes >= getMinKeyBytes(atob(line.slice(0, 40)));
+    remainingBytes -= line.length * 3 / 4;
+    return isKey;
+  });
+}
+
+function findEmbedded(text) {
+  for (const match of text.matchAll(/-----BEGIN [A-Z0-9 ]{0,32}PRIVATE KEY(?: BLOCK)?-----/g)) {
+    if (isArmoredKey(text.slice(match.index + match[0].length, match.index + maxSecretBytes))) return privateKey;
+  }
+  if (/AGE-SECRET-KEY-1[02-9AC-HJ-NP-Z]{58}\b/.test(text)) return privateKey;
+  return /fenwick_[A-Z2-7]{26}\b/.test(text) ? token : undefined;
+}
+
+// fileFormats apply to a whole file below maxKeyFileBytes. Each pattern of a format must match.
+const fileFormats = [
+  [token, /^[A-Z2-7]{26}\s*$/, /[2-7]/, /[G-Z]/],
+  [token, /^(\s|#.*\r?\n)*(\[|[\w.]+ *=)/, /^[ \t]*(\[gateway\][^\n]*\n([ \t]*([^[\s][^\n]*)?\r?\n)*?[ \t]*|gateway\.)token[ \t]*=[ \t]*["'][^"'\n]/m], // config.toml.
+  [invitation, /fenwick1[a-z2-7]{100}/],
+  [privateKey, /^\x30([^\x81\x82]|\x81.|\x82..)\x02\x01(\0\x30.\x06|\0\x02[\x41\x81\x82]|\x01\x04[\x1c-\x42])/s], // DER: PKCS #8, PKCS #1 and SEC 1.
+  [privateKey, /^\x30/, /\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01[\x01\x02]/], // PKCS #12.
+  [privateKey, /^\x08\x01\x12\x40.{64}$/s], // libp2p.
+  [privateKey, /^PuTTY-User-Key-File-\d: /, /\nPrivate-Lines: \d+\s+[\w+/]{40}/],
+  [privateKey, /^(Created: .*\n)?(Key: )?\((\d+:)?(protected-)?private-key ?\(/], // GnuPG.
+  [privateKey, /"PrivKey": *"CA[\w+/]{80}/], // Kubo's configuration.
+  [privateKey, /^\s*[[{]/, /"kty"/, /"d"\s*:\s*"[\w-]{43,}"/], // JSON Web Key.
+];
+
+function findInSmallFile(name, bytes) {
+  let text = Array.from(bytes, value => String.fromCharCode(value)).join("");
+  if (/^(\xff\xfe|\xfe\xff)/.test(text)) text = text.slice(2).replaceAll("\0", ""); // ASCII text in UTF-16.
+  text = text.replace(/^\xef\xbb\xbf/, "");
+  return text.trim() && credentialNames.get(name.toLowerCase()) ||
+    fileFormats.find(([, ...patterns]) => patterns.every(pattern => pattern.test(text)))?.[0] || findEmbedded(text);
+}
+
+// checkForSecrets reads all of file, and throws a SecretError if it has a secret.
+export async function checkForSecrets(file, signal, reportProgress) {
+  for (let offset = 0; offset < file.size; offset += windowBytes) {
+    signal.throwIfAborted();
+    reportProgress(offset, file.size);
+    const bytes = new Uint8Array(await file.slice(offset, offset + windowBytes + maxSecretBytes).arrayBuffer());
+    const kind = file.size < maxKeyFileBytes ? findInSmallFile(file.name, bytes) : findEmbedded(new TextDecoder("latin1").decode(bytes));
+    if (kind) throw new SecretError(kind);
+  }
+}

@@ -1,0 +1,26 @@
+# One retry queue for the deposit page
+
+**Problem.** The page retried each request in place, for 120 s in a deposit and 20 s in a lookup. Four stalled chunks stopped an upload, one unavailable block ended a check, and a download was the browser's own, which ends at the first such block. The real network always has a few stalled groups.
+
+**Decision.** `runQueue` in `deposit-queue.js` runs uploads, receipts, checks, downloads and single requests. It tells two kinds of failure apart:
+
+| Failure | Effect | Why |
+| --- | --- | --- |
+| A record's: `unavailable`, or with `awaited_members` | The item is set aside, and the rest goes on | Other groups work |
+| The site's: no response, 408, 429, a proxy's 5xx | The whole queue backs off | Going on would read and fail the whole file against a dead gateway |
+
+- Both are retried for 1.5 departure timeouts, which the gateway states, and at least 2 minutes. The site's timeout restarts at each answer, so a rate limit never fails a check.
+- Items are descriptions, and a chunk is read from the file again for each attempt. With 4,096 items set aside, the queue takes no new ones.
+- A retry may wait 5 s for its holders, so while new items remain, retries get one further request instead of sharing the four.
+- A slow upload switches to one at a time. A wait for holders no longer counts as slow.
+
+**Downloads.** The page walks the blocks itself. Ranges of `/ipfs/` would resolve the path for each piece, and report a later block's failure only as a closed connection. Above 128 MiB it writes to the origin-private filesystem, because a browser may keep Blobs in memory. Where that is missing, the browser's own download remains. A service worker could stream, but needs HTTPS too, and must write in order.
+
+**Private keys.** The page ports the rules of `platform/secrets`, and reads the whole file before it sends a byte. The gateway cannot do that: it sees one chunk at a time, after the earlier ones are permanent. `TestDepositPageRefusesTheSameFiles` runs that package's samples in a browser. DER, TOML and invitations are matched by patterns instead of parsers.
+
+## Bugs of the page
+
+- **K165.** "Check every part" continued the sample's check, so 64 of 67 results were old, and shown as just proved: green with 3 of 12 nodes killed. Each check now starts empty, and one that lasts over a minute gives its interval instead of "just". It costs 64 more proofs.
+- **K170.** A SHA-256 that is no record gave "no such deposit", although the file was there in parts. The page now says what a checksum can find, and the API's 404 has a `hint`.
+- **K175.** The full check shows bytes of the total that the root states, which needs no walk in advance, and can be stopped. A typed path is literal, and is unescaped only if that does not exist. Listings and error pages link to the page, for browsers only, because mirroring tools follow links.
+- **PDFs** were attachments, for fear of their scripts. In Chromium 156 the viewer ignores the header's sandbox, but runs scripts apart from the page. With a PDF whose button was clicked, `app.alert` and an ordinary link worked, and a `javascript:` link, a `SubmitForm` action and `submitForm()` sent no request to the gateway. No other browser was tried.
