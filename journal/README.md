@@ -636,3 +636,4 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [A starting node closed its connections to its neighbours](bugs/starting-node-evicts-neighbors.md)
 - [Anonymous visitors got every volunteer's address](bugs/k167-addresses-of-volunteers.md)
 - [K159: a deposit published private keys and tokens](bugs/k159-deposits-publish-secrets.md)
+- [K160: an empty list widened a revocation](bugs/k160-empty-lists.md)

@@ -33,22 +33,7 @@ type authorityFlags struct{ directory, argumentFile string }
 // addAuthorityDirectoryFlag adds --authority-dir to command, and returns directory.
 func addAuthorityDirectoryFlag(command *cobra.Command, directory *string) *string {
 	command.Flags().StringVar(directory, "authority-dir", "authority", "directory of the authority's key, ledger and network file")
-	command.PersistentPreRunE = checkEmptyFlags
 	return directory
-}
-
-// checkEmptyFlags refuses an empty value, as from an unset shell variable, of the flags whose absence changes what the authority signs.
-func checkEmptyFlags(command *cobra.Command, _ []string) error {
-	for _, name := range []string{"authority-dir", "gateway", "file", "admitted-by", "except", "silent", "registrar-dir"} {
-		flag := command.Flags().Lookup(name)
-		if flag == nil || !flag.Changed {
-			continue
-		}
-		if list, isList := flag.Value.(interface{ GetSlice() []string }); flag.Value.String() == "" || isList && slices.Contains(list.GetSlice(), "") {
-			return fmt.Errorf("--%s is empty, expected a value", name)
-		}
-	}
-	return nil
 }
 
 func addAuthorityFlags(command *cobra.Command) *authorityFlags {
@@ -230,6 +215,9 @@ func newRevokeCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		arguments, err := flags.collectArguments("position or public key", arguments)
 		if err != nil && (admittedBy.registrar == "" || !errors.Is(err, errNoArgument)) {
+			return err
+		}
+		if err := admittedBy.readExceptions(); err != nil {
 			return err
 		}
 		if admittedBy.registrar != "" && !gateway.isSet() && !*isForced {

@@ -31,11 +31,12 @@ func getVersion() string {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "fenwick",
-		Short:         "A peer-to-peer archive that deletes a copy only after its peers prove that they hold it",
-		Version:       getVersion(),
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Use:               "fenwick",
+		Short:             "A peer-to-peer archive that deletes a copy only after its peers prove that they hold it",
+		Version:           getVersion(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: checkEmptyFlags,
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

@@ -46,9 +46,6 @@ func newPruneLogShowCommand() *cobra.Command {
 			}
 			keys[key] = true
 		}
-		if command.Flags().Changed("key") && len(keys) == 0 {
-			return errors.New("--key is empty, expected 64 hexadecimal digits")
-		}
 		lineCount, err := prunelog.WriteDeletions(command.Context(), command.OutOrStdout(), paths, func(deletion *prunelog.Deletion) bool {
 			return len(keys) == 0 || keys[deletion.Key]
 		})

@@ -15,7 +15,11 @@ import (
 )
 
 // admittedByFlags make revoke cover a registrar and what it has admitted.
-type admittedByFlags struct{ registrar, exceptionFile string }
+type admittedByFlags struct {
+	registrar, exceptionFile string
+	// exceptions are the lines of exceptionFile.
+	exceptions []string
+}
 
 func addAdmittedByFlags(command *cobra.Command) *admittedByFlags {
 	flags := &admittedByFlags{}
@@ -24,22 +28,31 @@ func addAdmittedByFlags(command *cobra.Command) *admittedByFlags {
 	return flags
 }
 
-// planRevocation returns the statement to publish and the positions to revoke, or nil without --admitted-by.
-func (f *admittedByFlags) planRevocation(issuer *authority.Authority) (_ *identity.Statement, targets []string, err error) {
-	if f.registrar == "" && f.exceptionFile != "" {
-		return nil, nil, errors.New("--except applies only to --admitted-by")
+// readExceptions refuses a file without entries, as a failed export leaves one, because that would revoke every member of the registrar.
+func (f *admittedByFlags) readExceptions() (err error) {
+	if f.exceptionFile == "" {
+		return nil
 	} else if f.registrar == "" {
+		return errors.New("--except applies only to --admitted-by")
+	}
+	if f.exceptions, err = textfile.ReadLines(f.exceptionFile); err != nil {
+		return fmt.Errorf("--except: %w", err)
+	} else if len(f.exceptions) == 0 {
+		return fmt.Errorf("--except: %s lists no member; to revoke every member of the registrar, omit --except", f.exceptionFile)
+	}
+	return nil
+}
+
+// planRevocation returns the statement to publish and the positions to revoke, or nil without --admitted-by. It must follow readExceptions.
+func (f *admittedByFlags) planRevocation(issuer *authority.Authority) (_ *identity.Statement, targets []string, err error) {
+	if f.registrar == "" {
 		return nil, nil, nil
 	}
-	var exceptions []string
-	if f.exceptionFile != "" {
-		exceptions, err = textfile.ReadLines(f.exceptionFile)
-	}
 	var key identity.PublicKey
-	if err := errors.Join(err, key.UnmarshalText([]byte(f.registrar))); err != nil {
+	if err := key.UnmarshalText([]byte(f.registrar)); err != nil {
 		return nil, nil, err
 	}
-	statement, targets, err := issuer.PlanRegistrarRevocation(key, exceptions, time.Now())
+	statement, targets, err := issuer.PlanRegistrarRevocation(key, f.exceptions, time.Now())
 	return &statement, targets, err
 }
 
