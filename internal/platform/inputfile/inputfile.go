@@ -16,8 +16,20 @@ import (
 // ErrChanged reports a file that was modified while it was read.
 var ErrChanged = errors.New("the file changed while it was read; try again when nothing writes to it")
 
-// settleDuration is how long after a file's last timestamp a write may leave no new one. FAT rounds to 2 s,
-// and Linux stamps only the first write to a mapped page until it has written the page back, after about 35 s.
+// FilesystemClass states what this kernel knows about the writes to a filesystem.
+type FilesystemClass int
+
+const (
+	// FilesystemShared may have writers that the kernel does not see, such as those on a server, and its caches may hide their writes.
+	FilesystemShared FilesystemClass = iota
+	// FilesystemLocal has only local writers, but a write may leave no timestamp, as one to a mapped page of tmpfs does.
+	FilesystemLocal
+	// FilesystemTimestamped sets the change time at each write, except at one to a mapped page that is already dirty.
+	FilesystemTimestamped
+)
+
+// settleDuration is how long after a file's last timestamp a write may leave no new one, as timestamps are rounded.
+// It also keeps protectMappedPages from writing back a file that the kernel is about to write back.
 const settleDuration = time.Minute
 
 // checkIntervalBytes is how often a Reader checks the metadata before the end, so that a large file fails early.
@@ -47,23 +59,30 @@ func compareMetadata(before, after metadata, startTime time.Time) verdict {
 	return verdictUnchanged
 }
 
-func readMetadata(file *os.File) (_ metadata, isRegular bool, err error) {
-	var status unix.Stat_t
-	connection, err := file.SyscallConn() // Fd would change the file's blocking mode.
+// useDescriptor replaces Fd, which would change the blocking mode of file.
+func useDescriptor(file *os.File, use func(descriptor int) error) error {
+	connection, err := file.SyscallConn()
 	if err != nil {
-		return metadata{}, false, err
+		return err
 	}
-	controlErr := connection.Control(func(descriptor uintptr) { err = unix.Fstat(int(descriptor), &status) })
-	if err = errors.Join(controlErr, err); err != nil {
-		return metadata{}, false, fmt.Errorf("stat %q: %w", file.Name(), err)
+	controlErr := connection.Control(func(descriptor uintptr) { err = use(int(descriptor)) })
+	return errors.Join(controlErr, err)
+}
+
+func readMetadata(file *os.File) (_ metadata, status unix.Stat_t, err error) {
+	if err := useDescriptor(file, func(descriptor int) error { return unix.Fstat(descriptor, &status) }); err != nil {
+		return metadata{}, status, fmt.Errorf("stat %q: %w", file.Name(), err)
 	}
-	return metadata{status.Size, status.Mtim.Nano(), status.Ctim.Nano()}, status.Mode&unix.S_IFMT == unix.S_IFREG, nil
+	return metadata{status.Size, status.Mtim.Nano(), status.Ctim.Nano()}, status, nil
 }
 
 type reader struct {
 	file      *os.File
 	before    metadata
 	startTime time.Time
+	class     FilesystemClass
+	// trustsTimestamps is set if every write since startTime changes them.
+	trustsTimestamps bool
 	// digest covers the readBytes that Read has returned.
 	digest    xxhash.Digest
 	readBytes int64
@@ -72,14 +91,24 @@ type reader struct {
 }
 
 // NewReader returns a reader of file from its current offset. For a regular file, it returns io.EOF only if the file has not changed
-// since this call, and otherwise an error that wraps ErrChanged. It reads a file twice if that was changed in the last minute.
-func NewReader(file *os.File) io.Reader {
-	startTime := time.Now()
-	before, isRegular, err := readMetadata(file)
-	if err == nil && !isRegular {
+// since this call, and otherwise an error that wraps ErrChanged. It reads a file twice if that was changed in the last minute,
+// or unless it is on a FilesystemTimestamped.
+func NewReader(file *os.File) io.Reader { return newReaderAt(file, time.Now()) }
+
+func newReaderAt(file *os.File, startTime time.Time) io.Reader {
+	before, status, err := readMetadata(file)
+	if err == nil && status.Mode&unix.S_IFMT != unix.S_IFREG {
 		return file
 	}
 	r := &reader{file: file, before: before, startTime: startTime, err: err}
+	if err == nil {
+		r.err = useDescriptor(file, func(descriptor int) error {
+			r.class = classifyDevice(descriptor, uint64(status.Dev)) //nolint:unconvert // It is an int32 on macOS.
+			isSettled := compareMetadata(before, before, startTime) == verdictUnchanged
+			r.trustsTimestamps = r.class == FilesystemTimestamped && isSettled && protectMappedPages(descriptor) == nil
+			return nil
+		})
+	}
 	r.digest.Reset()
 	return r
 }
@@ -106,6 +135,9 @@ func (r *reader) checkUnchanged(isEnd bool) error {
 		return err
 	}
 	result := compareMetadata(r.before, after, r.startTime)
+	if result == verdictUnchanged && !r.trustsTimestamps {
+		result = verdictUndecided
+	}
 	if result == verdictUndecided && isEnd {
 		if result, err = r.compareSecondRead(); err != nil {
 			return err
@@ -119,6 +151,9 @@ func (r *reader) checkUnchanged(isEnd bool) error {
 
 func (r *reader) compareSecondRead() (verdict, error) {
 	endOffset, err := r.file.Seek(0, io.SeekCurrent)
+	if err == nil && r.class == FilesystemShared {
+		err = useDescriptor(r.file, dropCachedPages)
+	}
 	if err != nil {
 		return verdictUndecided, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"syscall"
 
@@ -27,7 +28,7 @@ func loadAccessConfig(
 		AccessLogPath: resolvePath(dataDirectory, cmp.Or(settings.AccessLog, defaultAccessLogName)), LogsAllUploads: settings.AccessLog != "",
 	}
 	if config.LogsAllUploads {
-		if err := checkAccessLog(config.AccessLogPath); err != nil {
+		if err := checkAccessLog(config.AccessLogPath, dataDirectory); err != nil {
 			return config, fmt.Errorf("gateway.access_log: %w", err)
 		}
 	}
@@ -51,13 +52,24 @@ func resolvePath(dataDirectory, path string) string {
 }
 
 // checkAccessLog fails if the file at path does not open, unless its disk is full or has failed: such a node must still start.
-func checkAccessLog(path string) error {
+func checkAccessLog(path, dataDirectory string) error {
 	file, err := gateway.OpenAccessLog(path)
 	if err == nil {
 		return file.Close()
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+	dataFile, dataErr := os.OpenFile(filepath.Join(dataDirectory, datadir.VersionFile), os.O_WRONLY, 0)
+	if dataErr == nil {
+		dataFile.Close()
+	}
+	if isDiskFault(err, dataErr) {
 		return nil
 	}
 	return err
+}
+
+// isDiskFault reports whether logErr comes from a disk, and not from the configuration. dataErr is the result of opening a file of the data directory for writing:
+// the kernel makes a failed filesystem read-only, but so does a service's sandbox with every other directory.
+func isDiskFault(logErr, dataErr error) bool {
+	return errors.Is(logErr, syscall.ENOSPC) || errors.Is(logErr, syscall.EDQUOT) || errors.Is(logErr, syscall.EIO) ||
+		errors.Is(logErr, syscall.EROFS) && errors.Is(dataErr, syscall.EROFS)
 }

@@ -20,3 +20,9 @@ func TestAccessLogThatDoesNotOpenStopsTheStart(t *testing.T) {
 		}
 	}
 }
+
+func TestReadOnlyAccessLogIsADiskFaultOnlyWithTheDataDirectory(t *testing.T) {
+	if isDiskFault(syscall.EROFS, nil) || !isDiskFault(syscall.EROFS, syscall.EROFS) || !isDiskFault(syscall.ENOSPC, nil) {
+		t.Error("expected a full disk and a read-only data directory to be disk faults, and a read-only log alone to be none")
+	}
+}

@@ -13,6 +13,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/p2p"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
@@ -132,6 +134,10 @@ func Run(ctx context.Context, options Options) error {
 	gatewayConfig.DataDirectory, gatewayConfig.PruneLogDirectory = absolutePath, directory.GetPath(datadir.PruneLogDirectory)
 	gatewayConfig.ListenAddress, gatewayConfig.DepartureTimeout = listener.Addr().String(), credentials.Network.DepartureTimeout()
 	server := gateway.New(gatewayConfig)
+	go gatewayConfig.Denylist.WatchChecksums(ctx, func(key record.Key) error {
+		_, err := running.ReadRecord(key, api.AdmitAll)
+		return err
+	}, logger)
 	logger.Info("node started", "position", credentials.Certificate.Position, "gateway", "http://"+listener.Addr().String(),
 		"addresses", p2p.FormatPeer(transport.Peer{PublicKey: credentials.Certificate.PublicKey, Addresses: link.transport.GetAddresses()}))
 

@@ -45,6 +45,8 @@ func isComplete(writers writerState, age time.Duration) bool {
 
 // fileVersion changes with each write or replacement. No program can restore changeTime.
 type fileVersion struct {
+	// isUnlinked is set if only a bind mount still leads to the file.
+	isUnlinked bool
 	inode      uint64
 	size       int64
 	changeTime unix.Timespec
@@ -62,9 +64,9 @@ type ruleSet struct {
 //
 // A rule applies once it has been read, and ends only with a valid and complete version that lacks it.
 type File struct {
-	path      string
-	rules     atomic.Pointer[ruleSet]
-	isInvalid atomic.Bool
+	path                              string
+	rules                             atomic.Pointer[ruleSet]
+	isInvalid, hasIneffectiveChecksum atomic.Bool
 	// The fields below describe the last version that was read.
 	version  fileVersion
 	digest   [sha256.Size]byte
@@ -122,7 +124,7 @@ func readVersion(path string) (fileVersion, error) {
 	if err := unix.Stat(path, &status); err != nil {
 		return fileVersion{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return fileVersion{status.Ino, status.Size, status.Ctim}, nil
+	return fileVersion{status.Nlink == 0 && isLinkCountReliable(path), status.Ino, status.Size, status.Ctim}, nil
 }
 
 // Reload applies the changes of the file up to now, and returns the defect of its current version. Calls must not overlap.
@@ -138,6 +140,9 @@ func (f *File) Reload(now time.Time) (isChanged bool, err error) {
 		if isChanged, err = f.loadVersion(version, now); err != nil {
 			return false, err
 		}
+	}
+	if version.isUnlinked {
+		return isChanged, fmt.Errorf("%s is a mount of a file that has been replaced or removed; restart with a mount of its directory", f.path)
 	}
 	if rules := f.rules.Load(); rules.current != nil && f.loadErr == nil && isComplete(writers, f.measureAge(now)) {
 		f.rules.Store(&ruleSet{complete: rules.current})

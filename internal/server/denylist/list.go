@@ -51,6 +51,7 @@ type List struct {
 	hashFunctions []hashFunction
 	legacyRules   map[record.Key]decision
 	ruleCount     int
+	checksumLines []checksumLine
 }
 
 func newList() *List {

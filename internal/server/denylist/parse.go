@@ -92,7 +92,12 @@ func (l *List) addLine(line string, effect decision) error {
 	switch {
 	case len(words) == 0 || !strings.HasPrefix(line, words[0]):
 		return errors.New("expected a rule directly after \"!\"")
-	case len(words) == 1 || checksumPattern.MatchString(line):
+	case len(words) == 1:
+		return l.addRule(words[0], effect)
+	case checksumPattern.MatchString(line):
+		if key, err := record.ParseKey(strings.TrimPrefix(words[0], `\`)); err == nil && effect.isDenied && !strings.HasPrefix(words[1], "#") {
+			l.checksumLines = append(l.checksumLines, checksumLine{effect.lineNumber, key})
+		}
 		return l.addRule(words[0], effect)
 	}
 	hints := words[1:]

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
 )
 
 // findWriters takes a read lease, which the kernel refuses while the file is open for writing, and releases it at once.
@@ -20,8 +22,10 @@ func findWriters(path string) writerState {
 	}
 	switch _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK); {
 	case err == nil:
-		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK) // Closing releases it too, unless a child process has inherited it.
-		return writersAbsent
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK)    // Closing releases it too, unless a child process has inherited it.
+		if inputfile.ClassifyFilesystem(descriptor) != inputfile.FilesystemShared { // FUSE and others grant a lease without asking their server.
+			return writersAbsent
+		}
 	case errors.Is(err, unix.EAGAIN):
 		return writersPresent
 	}
@@ -31,4 +35,15 @@ func findWriters(path string) writerState {
 // isRemote reports whether a filesystem refuses a lease with EAGAIN whenever its server has not delegated the file.
 func isRemote(filesystemType uint32) bool {
 	return filesystemType == unix.NFS_SUPER_MAGIC || filesystemType == unix.CIFS_SUPER_MAGIC || filesystemType == unix.SMB2_SUPER_MAGIC
+}
+
+// isLinkCountReliable is false on a shared filesystem, because some report no links for any file.
+func isLinkCountReliable(path string) bool {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	class := inputfile.ClassifyFilesystem(descriptor)
+	return class != inputfile.FilesystemShared
 }

@@ -2,4 +2,5 @@
 
 package denylist
 
-func findWriters(string) writerState { return writersUnknown }
+func findWriters(string) writerState  { return writersUnknown }
+func isLinkCountReliable(string) bool { return false }

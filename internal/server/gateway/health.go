@@ -54,6 +54,10 @@ func (n *gatewayHealthNode) GetStatus() api.Status {
 		problems = append(problems, api.Problem{Code: health.CodeAlarm, Health: api.HealthWarning,
 			Summary: "The gateway's denylist is invalid, so a rule may have no effect.", Advice: "See the node's log for the cause, and correct the file."})
 	}
+	if n.denylist.HasIneffectiveChecksum() {
+		problems = append(problems, api.Problem{Code: health.CodeAlarm, Health: api.HealthWarning,
+			Summary: "A checksum on the gateway's denylist matches no record, so its file may be readable.", Advice: "See the node's log for the line, and list the file's CID instead."})
+	}
 	status := n.Node.GetStatus()
 	if len(problems) > 0 {
 		status.Problems = slices.Concat(status.Problems, problems)
