@@ -637,3 +637,6 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [Anonymous visitors got every volunteer's address](bugs/k167-addresses-of-volunteers.md)
 - [K159: a deposit published private keys and tokens](bugs/k159-deposits-publish-secrets.md)
 - [K160: an empty list widened a revocation](bugs/k160-empty-lists.md)
+- [K163: a power loss removed the name of an output](bugs/k163-unsynced-output-names.md)
+- [K164: an export to exFAT stopped at a link, and merged directories](bugs/k164-export-to-exfat.md)
+- [K172: commands refused the gateway's own URLs](bugs/k172-tree-urls.md)

@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/cli/logaudit"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/storage/prunelog"
@@ -172,6 +173,7 @@ func newPruneLogFetchCommand() *cobra.Command {
 			err = mirror.Fetch(command.Context(), status.Position, gatewayClient)
 			err = errors.Join(err, mirror.CheckNodeLog(command.Context(), gatewayClient, status.Position))
 		}
+		err = errors.Join(err, outputfile.SyncPath(arguments[0]))
 		result := mirror.GetResult()
 		if result.AcceptedLossCount > 0 {
 			command.PrintErrf("notice: the logs lack %d deletions that their nodes have counted, which --accept-losses covers\n", result.AcceptedLossCount)

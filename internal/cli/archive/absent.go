@@ -25,7 +25,7 @@ type absentEntries struct {
 // permanentEntryErrors concern only one entry. The system's errors are for a name, a link or a size that the output's filesystem refuses.
 var permanentEntryErrors = []error{
 	client.ErrNotFound, client.ErrWithheld, tree.ErrInvalid,
-	fs.ErrExist, fs.ErrPermission, syscall.ENOENT, syscall.ENAMETOOLONG, syscall.EINVAL, syscall.EILSEQ, syscall.EFBIG,
+	fs.ErrExist, fs.ErrPermission, syscall.ENOENT, syscall.ENAMETOOLONG, syscall.EINVAL, syscall.EILSEQ, syscall.EFBIG, errors.ErrUnsupported, syscall.EMLINK,
 }
 
 // handleFailure is a tree.FailureHandler.

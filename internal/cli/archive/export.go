@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -20,12 +21,18 @@ import (
 // stdoutPath is the output path that selects standard output.
 const stdoutPath = "-"
 
-// trimSource removes a byte order mark and the white space around a pasted CID, and takes "CID/PATH" from a link of the deposit page.
+// treeURLPattern captures the escaped "CID/PATH" of "ipfs://CID/PATH", or of a gateway's URL, which may have a proxy's prefix.
+var treeURLPattern = regexp.MustCompile(`^(?:(?i:ipfs)://|(?i:https?)://[^/?#]+(?:/[^?#]*?)??/ipfs/)([^?#]*)`)
+
+// trimSource removes a byte order mark and the white space around a pasted CID, and takes "CID/PATH" from a URL or a link of the deposit page.
 // White space at the end of "CID/PATH" is part of a name.
 func trimSource(source string) string {
 	source = strings.TrimLeftFunc(strings.TrimPrefix(source, "\ufeff"), unicode.IsSpace)
 	if page, root, isLink := strings.Cut(source, "/deposit#"); isLink && strings.Contains(page, "://") {
 		return unescapeLinkPath(strings.TrimSpace(root))
+	}
+	if match := treeURLPattern.FindStringSubmatch(source); match != nil {
+		return unescapeLinkPath(strings.TrimSpace(match[1]))
 	}
 	if strings.Contains(strings.TrimPrefix(source, "/ipfs/"), "/") {
 		return source
@@ -153,6 +160,5 @@ func createFileAt(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	defer output.Close()
-	return output.Create(cmp.Or(name, "."), write)
+	return errors.Join(output.Create(cmp.Or(name, "."), write), output.Close())
 }

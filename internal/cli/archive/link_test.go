@@ -1,6 +1,10 @@
 package archive
 
-import "testing"
+import (
+	"errors"
+	"fmt"
+	"testing"
+)
 
 func TestDepositLinkIsUnescaped(t *testing.T) {
 	f := newFixture(t)
@@ -16,5 +20,25 @@ func TestDepositLinkIsUnescaped(t *testing.T) {
 		if err := Export(t.Context(), f.gateway, f.resetConsole(), source, stdoutPath); err != nil || f.stdout.String() != expected {
 			t.Errorf("Export(%q) = %v and wrote %q, expected %q", source, err, &f.stdout, expected)
 		}
+	}
+}
+
+func TestEveryCommandTakesTheURLOfATree(t *testing.T) {
+	f := newFixture(t)
+	writeFile("root/ipfs/a b", "content")
+	root := f.importPath(t, "root", ImportOptions{})
+	for index, source := range []string{
+		"http://127.0.0.1:7480/ipfs/" + root + "/ipfs/", "HTTPS://ipfs/archive/ipfs/" + root + "/%69pfs?format=car#top", " ipfs://" + root + "/ipfs\r\n",
+	} {
+		name := fmt.Sprint("output", index)
+		if err := errors.Join(
+			Export(t.Context(), f.gateway, f.resetConsole(), source, name), ExportCAR(t.Context(), f.gateway, f.resetConsole(), source, name+".car"),
+			Check(t.Context(), f.gateway, f.resetConsole(), source, CheckOptions{MinCopies: 1}),
+			Import(t.Context(), f.gateway, f.resetConsole(), "root", ImportOptions{UploadOptions: uploadOptions, Parent: source}),
+			List(t.Context(), f.gateway, f.resetConsole(), source, ListOptions{})); err != nil {
+			t.Fatalf("%q: %v", source, err)
+		}
+		expectContains(t, f.stdout.String(), "a b")
+		expectFile(t, name+"/a b", "content")
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -51,8 +50,6 @@ type restorer struct {
 	// pathLocks, indexed by the hash of a path, make a repeated entry of a large file wait for it, instead of writing it again.
 	pathLocks [1024]*semaphore.Weighted
 	seed      maphash.Seed
-	// directories has the directories that exist.
-	directories sync.Map
 
 	writtenCount, writtenBytes, presentCount, notFoundCount, gatewayFailureCount atomic.Int64
 }
@@ -153,7 +150,7 @@ func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path
 		report(r.restoreSingleRecord(ctx, entry, path))
 		return
 	}
-	if err := r.createParentDirectory(path); err != nil {
+	if err := r.output.MkdirAll(filepath.Dir(path)); err != nil {
 		report(err)
 		return
 	}
@@ -236,21 +233,9 @@ func (r *restorer) checkExistingFile(path string, expected client.Key) error {
 	return errors.New("path exists with other content, and is not replaced")
 }
 
-func (r *restorer) createParentDirectory(path string) error {
-	directory := filepath.Dir(path)
-	if _, exists := r.directories.Load(directory); exists {
-		return nil
-	}
-	err := r.output.MkdirAll(directory)
-	if err == nil {
-		r.directories.Store(directory, true)
-	}
-	return err
-}
-
 // createFile leaves no file after an error.
 func (r *restorer) createFile(path string, sizeBytes int64, write func(io.Writer) error) error {
-	err := r.createParentDirectory(path)
+	err := r.output.MkdirAll(filepath.Dir(path))
 	if err == nil {
 		err = r.output.Create(path, write)
 	}

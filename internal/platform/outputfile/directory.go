@@ -40,6 +40,10 @@ type Directory struct {
 	keptNames sync.Map
 	// deferredNames is nil unless DeferRemovals was called, and then has the temporary files to remove.
 	deferredNames *sync.Map
+	// subdirectories has a *subdirectory for each argument of Mkdir, and listings a set of names for each directory that checkSpelling has read.
+	subdirectories, listings sync.Map
+	// unsyncedDirectories has the directories that Close must sync.
+	unsyncedDirectories sync.Map
 }
 
 // leftoverNames lists temporary files by the result of getTemporaryPrefix.
@@ -65,12 +69,13 @@ func OpenDirectory(path string, descriptorCount int) (*Directory, error) {
 	return d, nil
 }
 
-// Close returns once every call of CreateSmall has reported its result.
+// Close returns once every call of CreateSmall has reported its result. Only then are the names durable.
 func (d *Directory) Close() error {
 	close(d.pending)
 	d.committer.Wait()
+	err := d.syncNames()
 	d.syncer.close()
-	return d.Root.Close()
+	return errors.Join(err, d.Root.Close())
 }
 
 // takeSlot bounds the file descriptors of any number of concurrent calls.
@@ -83,12 +88,6 @@ func (d *Directory) takeSlot() (release func()) {
 func (d *Directory) Lstat(name string) (fs.FileInfo, error) {
 	defer d.takeSlot()()
 	return d.Root.Lstat(name)
-}
-
-// MkdirAll is that of Root, within the limit of file descriptors.
-func (d *Directory) MkdirAll(name string) error {
-	defer d.takeSlot()()
-	return d.Root.MkdirAll(name, 0o777)
 }
 
 // CreateSmall makes the file name with data, and calls report once, possibly later and from another goroutine.
@@ -239,11 +238,12 @@ func (d *Directory) DeferRemovals() (removeDeferred func()) {
 // RemoveLeftovers removes the temporary files that interrupted runs have left for name.
 func (d *Directory) RemoveLeftovers(name string) { d.removeLeftovers(d.listLeftovers(name)) }
 
-// listLeftovers returns the temporary files for name that existed before the first write to its directory.
+// listLeftovers returns the temporary files for name that existed before the first write to its directory. Every write of a file calls it.
 func (d *Directory) listLeftovers(name string) []string {
 	directory := filepath.Dir(name)
 	getNames, isListed := d.leftovers.Load(directory)
 	if !isListed {
+		d.markUnsynced(name)
 		getNames, _ = d.leftovers.LoadOrStore(directory, sync.OnceValue(func() leftoverNames { return d.readLeftovers(directory) }))
 	}
 	if names := getNames.(func() leftoverNames)(); len(names) > 0 { //nolint:errcheck // The map has no other type.
@@ -253,12 +253,7 @@ func (d *Directory) listLeftovers(name string) []string {
 }
 
 func (d *Directory) readLeftovers(directory string) (names leftoverNames) {
-	file, err := d.Root.Open(directory)
-	if err != nil {
-		return nil // A directory can be writable but not readable.
-	}
-	defer file.Close()
-	entryNames, _ := file.Readdirnames(-1)
+	entryNames, _ := d.readNames(directory) // A directory can be writable but not readable.
 	for _, entryName := range entryNames {
 		if strings.HasPrefix(entryName, TemporaryPrefix) {
 			if names == nil {

@@ -25,6 +25,7 @@ const TemporaryPrefix = ".fenwick-partial-"
 var renameMutex sync.Mutex
 
 // Create makes the file name under root with the bytes of write. It fails with fs.ErrExist instead of replacing an entry.
+// It does not sync the directory, which Directory.Close does.
 func Create(root *os.Root, name string, write func(io.Writer) error) error {
 	if err := checkAbsent(root, name); err != nil {
 		return err
@@ -165,7 +166,10 @@ func replaceByRename(path string, content *io.SectionReader, existing fs.FileInf
 	if _, err = io.Copy(file, io.NewSectionReader(content, 0, content.Size())); err == nil {
 		err = file.Sync()
 	}
-	return commitRename(root, temporaryName, name, err)
+	if err := commitRename(root, temporaryName, name, err); err != nil {
+		return err
+	}
+	return syncOpened(root.OpenFile(".", directoryFlags, 0))
 }
 
 // getTemporaryPrefix returns how the temporary files for name start. It has a hash, because name may have the maximum length.

@@ -31,5 +31,6 @@ func (d *Directory) checkUnchanged(name string, expected fs.FileInfo) error {
 // Remove is that of Root, within the limit of file descriptors.
 func (d *Directory) Remove(name string) error {
 	defer d.takeSlot()()
+	d.markUnsynced(name)
 	return d.Root.Remove(name)
 }

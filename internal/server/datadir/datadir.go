@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
@@ -44,6 +45,9 @@ var (
 // CreateEmpty creates the directory at path, or checks that it has no entries except a filesystem's lost+found.
 func CreateEmpty(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	if err := outputfile.SyncPath(path); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(path)

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/ipfs/go-cid"
 	"golang.org/x/sync/semaphore"
@@ -165,16 +166,16 @@ func (x *exporter) writeEntry(ctx context.Context, entry Entry, name string, dep
 }
 
 func (x *exporter) createDirectory(name string) (isNew bool, err error) {
-	if err = x.output.Root.Mkdir(name, 0o777); errors.Is(err, fs.ErrExist) {
-		if info, statErr := x.output.Root.Lstat(name); statErr == nil && info.IsDir() {
-			return false, nil
+	if isNew, err = x.output.Mkdir(name); err == nil && !isNew {
+		if info, statErr := x.output.Root.Lstat(name); statErr != nil || !info.IsDir() {
+			return false, syscall.EEXIST
 		}
 	}
-	return true, err
+	return isNew, err
 }
 
 func (x *exporter) writeSymlink(entry Entry, name string) error {
-	err := x.output.Root.Symlink(entry.Target, name)
+	err := x.output.Symlink(entry.Target, name)
 	if errors.Is(err, fs.ErrExist) {
 		if target, readErr := x.output.Root.Readlink(name); readErr == nil && target == entry.Target {
 			return nil
