@@ -640,3 +640,7 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K163: a power loss removed the name of an output](bugs/k163-unsynced-output-names.md)
 - [K164: an export to exFAT stopped at a link, and merged directories](bugs/k164-export-to-exfat.md)
 - [K172: commands refused the gateway's own URLs](bugs/k172-tree-urls.md)
+- [K169: `verify` accused a paused member](bugs/k169-unfetched-member-accused.md)
+- [K161: `import` trusted timestamps that do not show every write](bugs/k161-writes-without-timestamps.md)
+- [K162: three ways in which a denylist silently withheld too little](bugs/k162-denylist-without-effect.md)
+- [K171: a node with a read-only access log started as healthy](bugs/k171-read-only-access-log.md)

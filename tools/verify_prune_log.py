@@ -626,11 +626,17 @@ def is_found(head, pruner_heads):
 class NetworkState:
     """Tells which dates are recent and which members are present. running_notaries is None without a .running-notaries file."""
 
-    def __init__(self, logs_by_identity, running_notaries, accepted_losses):
-        self.accepted_losses = accepted_losses
+    def __init__(self, logs_by_identity, running_notaries, unfetched, accepted_losses):
+        self.unfetched, self.accepted_losses = unfetched, accepted_losses
         self.latest_logs = {notary: log for (notary, _), log in sorted(logs_by_identity.items())}
         self.current_logs = [log for notary, log in self.latest_logs.items() if running_notaries is None or notary in running_notaries]
         self.current_logs.sort(key=lambda log: (log.compute_end_date(), CHECKPOINT_FORMAT.pack(*log.last_checkpoint)))
+
+    def describe_missing_log(self, position, accusation):
+        """Returns accusation, unless the last fetch did not reach the node at position."""
+        if position.hex() in self.unfetched:
+            return f"node {position.hex()} was not fetched, so the given files lack a part of its logs"
+        return accusation
 
     def is_recent(self, date, notary=None):
         logs = self.current_logs[(len(self.current_logs) - 1) // 2], self.latest_logs.get(notary)
@@ -665,8 +671,11 @@ def count_lost_deletions(position, logs, state, pruner_heads, first_files, fetch
             is_recent = state.is_recent(date, log.identity[0]) or (is_later and fetch_time is not None and date >= fetch_time - RECENT_NANOSECONDS)
             require(
                 not state.is_present(position) or not is_recent or state.is_accepted(position, date),
-                f"node {position.hex()} has removed, shortened or forked its log: its files have the counts "
-                f"{first_count} to {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
+                state.describe_missing_log(
+                    position,
+                    f"node {position.hex()} has removed, shortened or forked its log: its files have the counts "
+                    f"{first_count} to {last_count}, and lack the head with the count {head.deletion_count} in {log.path}",
+                ),
             )
             if is_later:
                 lost_counts.append(head.deletion_count)
@@ -681,8 +690,11 @@ def verify_first_files(first_files, state):
     for (position, _), file in first_files.items():
         require(
             file.deletion_count == 0 or not state.is_present(position) or not state.is_recent(file.created_at),
-            f"node {position.hex()} has removed, shortened or forked its log: "
-            f"{file.path} is recent, and the {file.deletion_count} deletions before it are missing",
+            state.describe_missing_log(
+                position,
+                f"node {position.hex()} has removed, shortened or forked its log: "
+                f"{file.path} is recent, and the {file.deletion_count} deletions before it are missing",
+            ),
         )
 
 
@@ -698,13 +710,15 @@ def verify_witnesses(logs_by_identity, state):
                 or not state.is_recent(log.compute_date(witness_time), log.identity[0])
                 or state.is_accepted(position, log.compute_date(witness_time))
                 or witness_time > log.last_checkpoint.time - log.network.departure_timeout,
-                f"notary {position.hex()} has withheld a network log: {log.path} has witnessed its checkpoint {checkpoint.size}",
+                state.describe_missing_log(
+                    position, f"notary {position.hex()} has withheld a network log: {log.path} has witnessed its checkpoint {checkpoint.size}"
+                ),
             )
 
 
-def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notaries, fetch_time, accepted_losses):
+def verify_completeness(files, logs_by_identity, heads_by_pruner, running_notaries, unfetched, fetch_time, accepted_losses):
     """Verifies that nothing is withheld, and returns the number of lost deletions."""
-    logs, state = logs_by_identity.values(), NetworkState(logs_by_identity, running_notaries, accepted_losses)
+    logs, state = logs_by_identity.values(), NetworkState(logs_by_identity, running_notaries, unfetched, accepted_losses)
     if not state.current_logs:
         reason = "the given files have no log of an unrevoked notary that was running during the last fetch"
         require(running_notaries is None, f"the audit cannot show that no log is withheld: {reason}")
@@ -856,6 +870,12 @@ def read_running_notaries(paths):
     return set(map(bytes.fromhex, lines)) if files else None
 
 
+def read_unfetched(paths):
+    """Returns the hexadecimal positions in the .unfetched files of the directories among paths."""
+    files = [path / ".unfetched" for path in paths if (path / ".unfetched").exists()]
+    return {line for file in files for line in file.read_text(errors="replace").lower().split()}
+
+
 def read_fetch_time(paths):
     """Returns the latest time, in nanoseconds, in the .fetched-at files of the directories among paths, or None if there is no such file."""
     texts = [(path / ".fetched-at").read_text(errors="replace").strip() for path in paths if (path / ".fetched-at").exists()]
@@ -901,7 +921,8 @@ def main():
         files = verify_chains([LogFile(path, network.authority, network.ring_count) for path in paths if path.suffix != ".netlog"])
         logs = select_network_logs(copies, files, network)
         heads_by_pruner = collect_heads(files)
-        lost_count = verify_completeness(files, logs, heads_by_pruner, running_notaries, fetch_time, {} if arguments.strict else accepted_losses)
+        unfetched = read_unfetched(arguments.paths)
+        lost_count = verify_completeness(files, logs, heads_by_pruner, running_notaries, unfetched, fetch_time, {} if arguments.strict else accepted_losses)
         group_counts, problems = verify_groups(files, logs, heads_by_pruner)
         confirmed = [deletion for file in files for deletion in file.deletions]
         unconfirmed = [deletion for file in files for deletion in file.list_unconfirmed()]

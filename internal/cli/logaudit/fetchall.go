@@ -8,10 +8,13 @@ import (
 	"maps"
 	"math"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -124,7 +127,7 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 	}
 	slices.SortFunc(positions, placement.Position.Compare)
 	generation := findGeneration(members)
-	var retired []placement.Position // protected by mutex
+	var retired, unfetched []placement.Position // protected by mutex
 	var group errgroup.Group
 	group.SetLimit(memberConcurrency)
 	for _, position := range slices.Compact(positions) {
@@ -153,6 +156,11 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 			if err != nil {
 				report(node.describeFailure(err))
 			}
+			if node.isListed && isPresent(*listed[position]) && (!node.hasOwnCopy() || isUnanswered(err)) {
+				mutex.Lock()
+				unfetched = append(unfetched, position)
+				mutex.Unlock()
+			}
 			if err := m.saveMarker(next); err != nil {
 				report(err)
 			}
@@ -163,7 +171,23 @@ func (m *Mirror) FetchAll(ctx context.Context, gateway *client.Client, reportFai
 		return census, err
 	}
 	census.Outdated = slices.SortedFunc(slices.Values(append(census.Outdated, retired...)), placement.Position.Compare)
+	if err := m.saveUnfetched(unfetched); err != nil {
+		return census, err
+	}
 	return census, m.saveRunningNotaries(notaries)
+}
+
+// saveUnfetched replaces prunelog.UnfetchedFile, or removes it if positions is empty.
+func (m *Mirror) saveUnfetched(positions []placement.Position) error {
+	path := filepath.Join(m.directory, prunelog.UnfetchedFile)
+	if len(positions) == 0 {
+		return os.RemoveAll(path)
+	}
+	var content []byte
+	for _, position := range slices.SortedFunc(slices.Values(positions), placement.Position.Compare) {
+		content = fmt.Appendln(content, position)
+	}
+	return renameio.WriteFile(path, content, 0o644)
 }
 
 // findGeneration returns the lowest generation of the present ones of members, or 0.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -60,5 +62,25 @@ func TestFetchAllReportsPartialCopyOfLeaversLog(t *testing.T) {
 				t.Errorf("FetchAll returned %+v and %v, and reported %v; expected 1 leaver and the report %v", census, err, reported, testCase.expected)
 			}
 		})
+	}
+}
+
+func TestFetchAllListsTheMembersThatItDidNotFetch(t *testing.T) {
+	directory, position := t.TempDir(), placement.Position{1}
+	for _, testCase := range []struct{ failingSuffix, expected string }{{"prune-log", position.String()}, {".log", position.String()}, {"nothing", ""}} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var reply any = client.PruneLogListing{Files: []client.PruneLogFile{{Name: prunelog.FileID{Chain: 7}.FormatName(), Size: 30}}}
+			if r.URL.Path == "/v1/members" {
+				reply = map[string]any{"members": []client.Member{{Position: position, State: client.StateActive}}}
+			} else if strings.HasSuffix(r.URL.Path, testCase.failingSuffix) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			must(w.Write(must(json.Marshal(reply))))
+		}))
+		must(must(OpenMirror(directory)).FetchAll(t.Context(), must(client.New(server.URL, client.WithRetries(0))), func(error) {}))
+		server.Close()
+		if actual, _ := os.ReadFile(filepath.Join(directory, prunelog.UnfetchedFile)); strings.TrimSpace(string(actual)) != testCase.expected {
+			t.Errorf("with a 503 for %q, the list is %q, expected %q", testCase.failingSuffix, actual, testCase.expected)
+		}
 	}
 }

@@ -24,6 +24,26 @@ const RunningNotariesFile = ".running-notaries"
 // FetchTimeFile, beside RunningNotariesFile, has the time of the last fetch on the auditor's clock, in seconds since the Unix epoch.
 const FetchTimeFile = ".fetched-at"
 
+// UnfetchedFile, beside RunningNotariesFile, has the position of each present member whose log the last fetch did not get, one per line.
+const UnfetchedFile = ".unfetched"
+
+// readUnfetched returns the positions in the files named UnfetchedFile of the directories among paths.
+func readUnfetched(paths []string) (map[placement.Position]bool, error) {
+	isUnfetched := map[placement.Position]bool{}
+	for _, directory := range paths {
+		content, err := os.ReadFile(filepath.Join(directory, UnfetchedFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			return nil, err
+		}
+		for line := range strings.FieldsSeq(string(content)) {
+			if position, err := placement.ParsePosition(line); err == nil { // The file changes no verdict, so damage is no error.
+				isUnfetched[position] = true
+			}
+		}
+	}
+	return isUnfetched, nil
+}
+
 // readFetchTime returns the latest time in the files named FetchTimeFile of the directories among paths, or the zero time if there is none.
 func readFetchTime(paths []string) (latest time.Time, _ error) {
 	for _, directory := range paths {

@@ -47,6 +47,8 @@ type auditFixture struct {
 	alterSigned func(signedLog)
 	// runningNotaries, if it is not nil, is the content of RunningNotariesFile.
 	runningNotaries []byte
+	// unfetched, unless it is empty, is the content of UnfetchedFile.
+	unfetched string
 	// fetchedAt, unless it is zero, is the time in FetchTimeFile.
 	fetchedAt time.Time
 }
@@ -313,6 +315,10 @@ func listWitnessCases() []auditCase {
 	return []auditCase{
 		{"witnessed network log", verifiedVerdict, witness(210, func(*auditFixture, *testNotary, *testNotary) {})},
 		{"withheld network log", withheld, witness(210, withhold)},
+		{"network log that was not fetched", auditVerdict{Reason: "was not fetched"}, func(f *auditFixture) {
+			witness(210, withhold)(f)
+			f.unfetched = testFounders[0].certificate.Position.String()
+		}},
 		{"withheld network log that is almost expired", withheld, witness(recentMinutes+200, withhold)},
 		{"expired network log", unverifiedVerdict, witness(recentMinutes+201, withhold)},
 		{"network log that began during the fetch", unverifiedVerdict, witness(209, withhold)},
@@ -348,6 +354,14 @@ func listHeadCases() []auditCase {
 	remove, shorten := func(log signedLog) { clear(log) }, func(log signedLog) { log[2] = log[2][:1+5] }
 	return []auditCase{
 		{"removed log", withheld, alter(networklog.StateActive, remove)},
+		{"log that was not fetched", auditVerdict{Reason: "was not fetched"}, func(f *auditFixture) {
+			alter(networklog.StateActive, remove)(f)
+			f.unfetched = testPruner.certificate.Position.String()
+		}},
+		{"removed log beside one that was not fetched", withheld, func(f *auditFixture) {
+			alter(networklog.StateActive, remove)(f)
+			f.unfetched = testFounders[0].certificate.Position.String()
+		}},
 		{"shortened log", withheld, alter(networklog.StateLeaving, shorten)},
 		{"forked log", withheld, func(f *auditFixture) {
 			f.startFounder(0).recordDeletions(100)
@@ -419,6 +433,9 @@ func (f *auditFixture) writeTo(t *testing.T, directory string) string {
 	signed.writeTo(t, directory)
 	if f.runningNotaries != nil {
 		writeFile(t, filepath.Join(directory, RunningNotariesFile), f.runningNotaries)
+	}
+	if f.unfetched != "" {
+		writeFile(t, filepath.Join(directory, UnfetchedFile), []byte(f.unfetched))
 	}
 	if !f.fetchedAt.IsZero() {
 		writeFile(t, filepath.Join(directory, FetchTimeFile), fmt.Appendln(nil, f.fetchedAt.Unix()))

@@ -43,6 +43,7 @@ type VerifyOptions struct {
 	// windowBytes replaces defaultWindowBytes, unless it is zero.
 	windowBytes int64
 	running     notaryList
+	isUnfetched map[placement.Position]bool
 	fetchedAt   time.Time
 }
 
@@ -127,6 +128,9 @@ func Verify(ctx context.Context, paths []string, options VerifyOptions) (Report,
 	}
 	if err == nil {
 		options.fetchedAt, err = readFetchTime(paths)
+	}
+	if err == nil {
+		options.isUnfetched, err = readUnfetched(paths)
 	}
 	if err != nil {
 		return Report{}, err

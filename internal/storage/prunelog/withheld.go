@@ -154,7 +154,7 @@ func (n *notarization) checkWithholding() {
 	for _, position := range slices.SortedFunc(maps.Keys(n.pruners), placement.Position.Compare) {
 		pruner := n.pruners[position]
 		if problem, isWithheld := pruner.findWithheld(state, n.options.fetchedAt, n.options.AcceptedLosses); isWithheld {
-			n.problems.add(problem)
+			n.reportMissingLog(position, problem)
 			continue
 		}
 		n.notices.add(NoticeExpiredHead, pruner.highestEarlier.logName, 0, int(pruner.highestEarlier.count))
@@ -206,6 +206,14 @@ func (n *notarization) checkWitnessed(state networkState) {
 	for _, notary := range slices.SortedFunc(maps.Keys(problems), placement.Position.Compare) {
 		problem := problems[notary]
 		problem.Reason += describeAcceptance(notary, lastMissingDates[notary])
-		n.problems.add(problem)
+		n.reportMissingLog(notary, problem)
 	}
+}
+
+// reportMissingLog adds problem, which accuses the node at position, or else states that the last fetch did not reach that node. Both fail the audit.
+func (n *notarization) reportMissingLog(position placement.Position, problem Problem) {
+	if n.options.isUnfetched[position] {
+		problem.Reason = fmt.Sprintf(`node %s was not fetched, so the given files lack a part of its logs; repeat "prune-log fetch --all" once it answers or is evicted`, position)
+	}
+	n.problems.add(problem)
 }
