@@ -32,42 +32,79 @@ type PutOutcome struct {
 type GetOutcome = api.ReadOutcome
 
 // PutBatch is Put for up to MaxBatchCount records of up to MaxBatchRecordSize, in one request. It returns an outcome for each, in order.
-// WithRetries repeats a request that fails as a whole, but not a single record that fails.
 func (c *Client) PutBatch(ctx context.Context, records [][]byte) ([]PutOutcome, error) {
-	bodySize := 0
-	for _, data := range records {
-		bodySize += schema.FrameHeaderSize + len(data)
-	}
-	body, keys := make([]byte, 0, bodySize), make([]Key, len(records))
+	return collectResults(len(records), func(report func(int, PutOutcome)) error { return c.StartPutBatch(ctx, records, report) })
+}
+
+// StartPutBatch is the Start form of PutBatch. It keeps only the records that are not reported yet.
+func (c *Client) StartPutBatch(ctx context.Context, records [][]byte, report func(index int, outcome PutOutcome)) error {
+	items := make([]*putItem, len(records))
 	for index, data := range records {
-		keys[index] = ComputeKey(data)
-		body = schema.AppendFrame(body, schema.Frame{Key: keys[index], Payload: data})
+		items[index] = &putItem{index: index, key: ComputeKey(data), data: data}
 	}
-	response, err := sendForJSON[schema.BatchWriteResponse](ctx, c, http.MethodPost, "/v1/batch", body)
+	return c.batchPuts.start(ctx, items, func(item *putItem, err error) { report(item.index, PutOutcome{item.key, err}) })
+}
+
+func (c *Client) attemptPutBatch(ctx context.Context, items []*putItem) ([]error, error) {
+	bodySize := 0
+	for _, item := range items {
+		bodySize += schema.FrameHeaderSize + len(item.data)
+	}
+	body := make([]byte, 0, bodySize)
+	for _, item := range items {
+		body = schema.AppendFrame(body, schema.Frame{Key: item.key, Payload: item.data})
+	}
+	response, err := sendRequestForJSON[schema.BatchWriteResponse](ctx, c, request{scope: scopeBatch, method: http.MethodPost, path: "/v1/batch", body: body})
 	if err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(response.Results, keys, func(result schema.BatchWriteResult, key Key) bool { return result.Key == key }) {
-		return nil, fmt.Errorf("the gateway's %d results do not match the %d records", len(response.Results), len(keys))
+	if !slices.EqualFunc(response.Results, items, func(result schema.BatchWriteResult, item *putItem) bool { return result.Key == item.key }) {
+		return nil, fmt.Errorf("the gateway's %d results do not match the %d records", len(response.Results), len(items))
 	}
-	outcomes := make([]PutOutcome, len(keys))
+	errs := make([]error, len(items))
 	for index, result := range response.Results {
-		if outcomes[index].Key = result.Key; result.Status != http.StatusCreated {
-			outcomes[index].Err = &StatusError{StatusCode: result.Status, Message: result.Message, cause: causeByCode[result.Code]}
+		if result.Status != http.StatusCreated {
+			errs[index] = markTemporary(newStatusError(result.Status, schema.Error{Code: result.Code, Message: result.Message, AwaitedMembers: result.AwaitedMembers}))
 		}
 	}
-	return outcomes, nil
+	return errs, nil
 }
 
 // GetBatch is Get for up to MaxBatchReadCount keys, in one request. It returns an outcome for each, in order.
-// A record above MaxBatchRecordSize gives ErrTooLarge, and needs Get. Retries are as for PutBatch.
-func (c *Client) GetBatch(ctx context.Context, keys []Key) (outcomes []GetOutcome, err error) {
+// A record above MaxBatchRecordSize gives ErrTooLarge, and needs Get.
+func (c *Client) GetBatch(ctx context.Context, keys []Key) ([]GetOutcome, error) {
+	return collectResults(len(keys), func(report func(int, GetOutcome)) error { return c.StartGetBatch(ctx, keys, report) })
+}
+
+// StartGetBatch is the Start form of GetBatch.
+func (c *Client) StartGetBatch(ctx context.Context, keys []Key, report func(index int, outcome GetOutcome)) error {
+	items := make([]*getItem, len(keys))
+	for index, key := range keys {
+		items[index] = &getItem{index: index, key: key}
+	}
+	return c.batchGets.start(ctx, items, func(item *getItem, err error) { report(item.index, GetOutcome{Data: item.data, Err: err}) })
+}
+
+func (c *Client) attemptGetBatch(ctx context.Context, items []*getItem) ([]error, error) {
+	keys := make([]Key, len(items))
+	for index, item := range items {
+		keys[index] = item.key
+	}
+	outcomes, err := c.requestBatch(ctx, keys)
+	errs := make([]error, len(outcomes))
+	for index, outcome := range outcomes {
+		items[index].data, errs[index] = outcome.Data, markTemporary(outcome.Err)
+	}
+	return errs, err
+}
+
+func (c *Client) requestBatch(ctx context.Context, keys []Key) (outcomes []GetOutcome, err error) {
 	texts := make([]string, len(keys))
 	for index, key := range keys {
 		texts[index] = key.String()
 	}
 	path := "/v1/batch?keys=" + strings.Join(texts, ",")
-	err = c.send(ctx, request{method: http.MethodGet, path: path, consume: func(response *http.Response) error {
+	err = c.send(ctx, request{scope: scopeBatch, method: http.MethodGet, path: path, consume: func(response *http.Response) error {
 		body, err := io.ReadAll(io.LimitReader(response.Body, int64(len(keys))*(schema.FrameHeaderSize+MaxBatchRecordSize)))
 		if err == nil {
 			outcomes, err = decodeGetOutcomes(body, keys)
@@ -92,7 +129,7 @@ func decodeGetOutcomes(body []byte, keys []Key) ([]GetOutcome, error) {
 			if err := json.Unmarshal(frame.Payload, &failure); err != nil {
 				return nil, fmt.Errorf("parse the error for record %s: %w", frame.Key, err)
 			}
-			outcomes[index].Err = &StatusError{StatusCode: failure.Status, Message: failure.Message, cause: causeByCode[failure.Code]}
+			outcomes[index].Err = newStatusError(failure.Status, failure.Error)
 		} else if actual := ComputeKey(frame.Payload); actual != frame.Key {
 			return nil, fmt.Errorf("%w: received %d bytes with SHA-256 %s for record %s", ErrHashMismatch, len(frame.Payload), actual, frame.Key)
 		} else {
@@ -105,11 +142,7 @@ func decodeGetOutcomes(body []byte, keys []Key) ([]GetOutcome, error) {
 // ConfirmSaved reports, for each of up to MaxBatchCount keys, whether its holders acknowledge it as they would a repeated Put.
 // That costs less than CheckCopies, and proves nothing. False does not mean that a record is absent.
 func (c *Client) ConfirmSaved(ctx context.Context, keys []Key) ([]bool, error) {
-	body, err := json.Marshal(schema.CheckRequest{Keys: keys})
-	if err != nil {
-		return nil, err
-	}
-	response, err := sendForJSON[schema.ConfirmResponse](ctx, c, http.MethodPost, "/v1/confirm", body)
+	response, err := sendKeys[schema.ConfirmResponse](ctx, c, "/v1/confirm", keys)
 	if err == nil && len(response.Saved) != len(keys) {
 		return nil, fmt.Errorf("the gateway has answered for %d of %d keys", len(response.Saved), len(keys))
 	}

@@ -2,17 +2,19 @@
 //
 // The client computes every key itself and verifies every record that it reads, so a faulty gateway cannot make it
 // return wrong bytes. Acknowledgements, proof counts and status documents are the gateway's word.
+//
+// The calls about records outlast a stalled close group and a restart of the gateway: see WithRetryTimeout. Each has a Start form,
+// which returns after the first attempt and calls report once for each record, at once or after its retries, so that the caller can go on
+// with other records. If a Start form returns an error, it reports no record. report must be safe for concurrent use.
 package client
 
 import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -20,6 +22,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
 const (
@@ -38,12 +42,12 @@ const (
 	transferTimeout = 4 * time.Minute
 	progressBytes   = 256 << 10
 
-	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = 5 * time.Second
-	// maxRetryAfter is the longest Retry-After that the client waits for. A longer one ends the retries.
-	maxRetryAfter = 5 * time.Minute
-	// Within progressTimeout of a success, a 429 only means that the client has more requests in progress than the gateway's link carries.
-	progressTimeout = 30 * time.Second
+	// maxConcurrentRetries is a quarter of the checks that a gateway serves at once. It bounds each kind of batch.
+	maxConcurrentRetries = 4
+	// maxConcurrentReadRetries records of the largest size take a sixth of a gateway's memory for large reads.
+	maxConcurrentReadRetries = 8
+	// retryBatchBytes bounds a repeated batch of uploads. A record counts at least minBatchedBytes, because a gateway counts each as an upload.
+	retryBatchBytes, minBatchedBytes = MaxBatchBytes / 2, 4 << 10
 )
 
 // Client calls one gateway. It is safe for concurrent use and reuses its connections.
@@ -54,7 +58,9 @@ type Client struct {
 	defaultTransport    *http.Transport
 	hasCustomHTTPClient bool
 	authorization       string
-	retryCount          int
+	// recordRetryCount replaces retryCount for the calls about records. retryTimeout is nil for the default.
+	retryCount, recordRetryCount, retryParallelism int
+	retryTimeout                                   *time.Duration
 	// backpressureTimeout is the age of a request from which each of its 429s counts towards retryCount.
 	backpressureTimeout time.Duration
 	// stallTimeout bounds one read of a stream.
@@ -63,6 +69,17 @@ type Client struct {
 	lastSuccessAt atomic.Pointer[time.Time]
 	// pendingCount is the attempts that await their reply.
 	pendingCount atomic.Int64
+	// departureSeconds is zero until a response has stated it.
+	departureSeconds   atomic.Int64
+	hasGatewayAnswered atomic.Bool
+	// gatewayWait, unless nil, is that of the latest request to fail in an outage of the gateway.
+	gatewayWait atomic.Pointer[Wait]
+
+	puts, batchPuts *retryQueue[*putItem]
+	gets, batchGets *retryQueue[*getItem]
+	checks          *retryQueue[*checkItem]
+	receipts        *retryQueue[*receiptItem]
+	waitListers     []func() []Wait
 }
 
 // Option configures a Client.
@@ -75,18 +92,6 @@ func WithToken(token string) Option {
 			c.authorization = "Bearer " + token
 		}
 	}
-}
-
-// WithRetries repeats a request up to retryCount times after a network error, a corrupt transfer or a status of 408,
-// 429, 502, 503 or 504. It waits for the Retry-After time plus an exponential backoff. The default is no retries.
-// In a request's first 5 minutes, a 429 within 30 s of any successful request does not count towards a positive retryCount.
-// Nor does one in its first 30 s while another request awaits its reply, or an interrupted attempt of Get that has received 32 KiB of new bytes.
-func WithRetries(retryCount int) Option { return func(c *Client) { c.retryCount = retryCount } }
-
-// WithBackpressureTimeout replaces the 5 minutes of WithRetries. A gateway admits retries in no order, so a request can wait for many later ones.
-// Only a caller with a finite number of requests should remove that bound.
-func WithBackpressureTimeout(timeout time.Duration) Option {
-	return func(c *Client) { c.backpressureTimeout = timeout }
 }
 
 // WithMaxConnections makes the default HTTP client queue its requests while it has connectionCount connections.
@@ -121,6 +126,8 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 		baseURL:             strings.TrimRight(parsed.String(), "/"),
 		stallTimeout:        transferTimeout,
 		backpressureTimeout: maxRetryAfter,
+		recordRetryCount:    defaultRecordRetryCount,
+		retryParallelism:    defaultRetryParallelism,
 		defaultTransport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
@@ -136,7 +143,20 @@ func New(gatewayURL string, options ...Option) (*Client, error) {
 	for _, option := range options {
 		option(c)
 	}
+	c.createQueues()
 	return c, nil
+}
+
+func (c *Client) createQueues() {
+	c.puts = newRetryQueue(c, recordOperation[*putItem]{attempt: c.attemptPut, maxCount: 1, countSlots: countUploadSlots, slotCount: c.retryParallelism})
+	c.batchPuts = newRetryQueue(c, recordOperation[*putItem]{
+		attempt: c.attemptPutBatch, maxCount: min(c.retryParallelism, MaxBatchCount), maxSlotCount: retryBatchBytes, slotCount: c.retryParallelism * minBatchedBytes,
+		countSlots: func(item *putItem) int { return max(len(item.data), minBatchedBytes) },
+	})
+	c.gets = newRetryQueue(c, recordOperation[*getItem]{attempt: c.attemptGet, maxCount: 1, slotCount: maxConcurrentReadRetries})
+	c.batchGets = newRetryQueue(c, recordOperation[*getItem]{attempt: c.attemptGetBatch, maxCount: MaxBatchReadCount, maxSlotCount: 1, slotCount: maxConcurrentRetries})
+	c.checks = newRetryQueue(c, recordOperation[*checkItem]{attempt: newCopyChecker(c).attempt, maxCount: MaxBatchCount, maxSlotCount: 1, slotCount: maxConcurrentRetries})
+	c.receipts = newRetryQueue(c, recordOperation[*receiptItem]{attempt: c.attemptReceipts, maxCount: MaxBatchCount, maxSlotCount: 1, slotCount: maxConcurrentRetries})
 }
 
 // URL returns the gateway's URL.
@@ -145,8 +165,19 @@ func (c *Client) URL() string { return c.baseURL }
 // Close closes the idle connections. The client stays usable.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
+// requestScope is what a request is about, which selects its retries.
+type requestScope int
+
+const (
+	scopeNode requestScope = iota
+	// For scopeRecord, a failure of the record's close group is returned at once, as a *temporaryError.
+	scopeRecord
+	scopeBatch
+)
+
 // request is one call of the gateway.
 type request struct {
+	scope        requestScope
 	method, path string
 	body         []byte
 	// isStream applies transferTimeout to each read of a response of unbounded length. It is not retried once consume has started.
@@ -155,49 +186,6 @@ type request struct {
 	consume func(*http.Response) error
 	// download, if set, selects the range of each attempt.
 	download *recordDownload
-}
-
-// send performs call, with retries.
-func (c *Client) send(ctx context.Context, call request) error {
-	backoff, startedAt := minRetryDelay, time.Now()
-	for failureCount := 0; ; {
-		c.pendingCount.Add(1)
-		isRetryable, err := c.sendOnce(ctx, call)
-		c.pendingCount.Add(-1)
-		if err == nil {
-			c.recordSuccess()
-			return nil
-		}
-		if _, hasProgressed := errors.AsType[progressError](err); hasProgressed && c.retryCount > 0 {
-			failureCount, backoff, startedAt = 0, minRetryDelay, time.Now()
-		} else if c.retryCount == 0 || !c.isBackpressure(err, startedAt) || time.Since(startedAt) > c.backpressureTimeout {
-			failureCount++
-		}
-		if !isRetryable || failureCount > c.retryCount || errors.Is(err, ctx.Err()) {
-			return err
-		}
-		delay := backoff/2 + rand.N(backoff/2)
-		if statusErr, ok := errors.AsType[*StatusError](err); ok {
-			delay += statusErr.RetryAfter
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return fmt.Errorf("%w while waiting to retry after: %w", ctx.Err(), err)
-		}
-		backoff = min(2*backoff, maxRetryDelay)
-	}
-}
-
-func (c *Client) recordSuccess() { c.lastSuccessAt.Store(new(time.Now())) }
-
-// isBackpressure reports whether err, of a request from startedAt, is a 429 that the client's other requests explain.
-func (c *Client) isBackpressure(err error, startedAt time.Time) bool {
-	if statusErr, ok := errors.AsType[*StatusError](err); !ok || statusErr.StatusCode != http.StatusTooManyRequests {
-		return false
-	}
-	lastSuccessAt := c.lastSuccessAt.Load()
-	return lastSuccessAt != nil && time.Since(*lastSuccessAt) < progressTimeout || c.pendingCount.Load() > 0 && time.Since(startedAt) < progressTimeout
 }
 
 func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, err error) {
@@ -226,6 +214,7 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	if err != nil {
 		return true, err
 	}
+	c.observeResponse(response)
 	if call.isStream {
 		response.Body = stallGuard{response.Body, c.stallTimeout, cancelStream}
 	} else {
@@ -238,6 +227,9 @@ func (c *Client) sendOnce(ctx context.Context, call request) (isRetryable bool, 
 	}()
 	if response.StatusCode/100 != 2 {
 		statusErr := parseStatusError(response)
+		if statusErr.cause != nil {
+			c.hasGatewayAnswered.Store(true)
+		}
 		return statusErr.isRetryable() || call.download != nil && call.download.handleRefusal(), statusErr
 	}
 	if err := checkGatewayResponse(call.method, response); err != nil {
@@ -274,14 +266,25 @@ func (c *Client) sendWithHeaderTimeout(httpRequest *http.Request, cancel context
 const maxDocumentBytes = 512 << 20
 
 // sendForJSON performs a request whose response is a Document.
-func sendForJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (document Document, err error) {
-	err = c.send(ctx, request{method: method, path: path, body: body, consume: func(response *http.Response) error {
+func sendForJSON[Document any](ctx context.Context, c *Client, method, path string, body []byte) (Document, error) {
+	return sendRequestForJSON[Document](ctx, c, request{method: method, path: path, body: body})
+}
+
+// sendKeys posts keys to path, whose response is a Document.
+func sendKeys[Document any](ctx context.Context, c *Client, path string, keys []Key) (Document, error) {
+	body, _ := json.Marshal(schema.CheckRequest{Keys: keys}) // Keys always encode.
+	return sendRequestForJSON[Document](ctx, c, request{scope: scopeBatch, method: http.MethodPost, path: path, body: body})
+}
+
+func sendRequestForJSON[Document any](ctx context.Context, c *Client, call request) (document Document, err error) {
+	call.consume = func(response *http.Response) error {
 		var decoded Document
 		if err := json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(&decoded); err != nil {
 			return fmt.Errorf("parse JSON response: %w", err)
 		}
 		document = decoded
 		return nil
-	}})
+	}
+	err = c.send(ctx, call)
 	return document, err
 }

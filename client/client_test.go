@@ -34,7 +34,7 @@ func must[Value any](value Value, err error) Value {
 func startClient(t *testing.T, handler http.Handler, options ...client.Option) *client.Client {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	return must(client.New(server.URL+"/", options...))
+	return must(client.New(server.URL+"/", append([]client.Option{client.WithRetries(0)}, options...)...))
 }
 
 func expectError(t *testing.T, call string, actual, expected error) {
@@ -135,7 +135,7 @@ func TestRetries(t *testing.T) {
 		minElapsed                           time.Duration
 		expectsSuccess                       bool
 	}{
-		{"no retries by default", "7", 503, 0, 1, 0, false},
+		{"no retries", "7", 503, 0, 1, 0, false},
 		{"Retry-After in seconds", "7", 429, 5, 3, 14 * time.Second, true},
 		{"Retry-After as a date", "Sat, 01 Jan 2000 00:01:00 GMT", 503, 5, 3, time.Minute, true},
 		{"retries run out", "7", 503, 1, 2, 7 * time.Second, false},
@@ -174,7 +174,7 @@ func TestRefusalsAreNotCountedAfterRecentSuccess(t *testing.T) {
 				}
 				fmt.Fprint(w, "data")
 			})}
-			c := must(client.New("127.0.0.1", client.WithRetries(1), client.WithHTTPClient(&http.Client{Transport: transport})))
+			c := must(client.New("127.0.0.1", client.WithRetries(1), client.WithRetryTimeout(0), client.WithHTTPClient(&http.Client{Transport: transport})))
 			key := client.ComputeKey([]byte("data"))
 			must(c.Get(t.Context(), key))
 			busyUntil = time.Now().Add(busyDuration)
@@ -198,7 +198,7 @@ func TestRefusalsAreNotCountedBehindTheFirstRequest(t *testing.T) {
 				isBusy.Store(false)
 				fmt.Fprint(w, "data")
 			})}
-			c := must(client.New("127.0.0.1", client.WithRetries(1), client.WithHTTPClient(&http.Client{Transport: transport})))
+			c := must(client.New("127.0.0.1", client.WithRetries(1), client.WithRetryTimeout(0), client.WithHTTPClient(&http.Client{Transport: transport})))
 			key := client.ComputeKey([]byte("data"))
 			var first sync.WaitGroup
 			first.Go(func() { must(c.Get(t.Context(), key)) })

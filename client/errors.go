@@ -33,6 +33,8 @@ var (
 	ErrTooLarge = errors.New("size limit exceeded")
 	// ErrUnauthorized reports a missing or wrong token, or a gateway that does not accept this client.
 	ErrUnauthorized = errors.New("not authorized")
+	// ErrRetryTimeout accompanies the last failure of a call that has been retried for the time of WithRetryTimeout.
+	ErrRetryTimeout = errors.New("gave up")
 	// ErrHashMismatch reports bytes that do not hash to their key.
 	ErrHashMismatch = errors.New("hash mismatch")
 )
@@ -60,7 +62,13 @@ type StatusError struct {
 	Message    string
 	// RetryAfter is zero if the response has no Retry-After header.
 	RetryAfter time.Duration
-	cause      error
+	// AwaitedMembers are the members of the record's close group that gave no receipt or vote, if the gateway names them.
+	AwaitedMembers []Position
+	cause          error
+}
+
+func newStatusError(statusCode int, document schema.Error) *StatusError {
+	return &StatusError{StatusCode: statusCode, Message: document.Message, AwaitedMembers: document.AwaitedMembers, cause: causeByCode[document.Code]}
 }
 
 func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
@@ -82,12 +90,9 @@ func parseStatusError(response *http.Response) *StatusError {
 	if json.Unmarshal(body, &document) != nil || document.Message == "" {
 		document = schema.Error{Message: describeForeignResponse(response, body)}
 	}
-	return &StatusError{
-		StatusCode: response.StatusCode,
-		Message:    document.Message,
-		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After")),
-		cause:      causeByCode[document.Code],
-	}
+	statusErr := newStatusError(response.StatusCode, document)
+	statusErr.RetryAfter = parseRetryAfter(response.Header.Get("Retry-After"))
+	return statusErr
 }
 
 // parseRetryAfter accepts a number of seconds or an HTTP date, and returns 0 for any other value.

@@ -32,7 +32,7 @@ func TestSlowDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
 				}
 			})
 			transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return clientEnd, nil }}
-			c, err := New("127.0.0.1", WithHTTPClient(&http.Client{Transport: transport}))
+			c, err := New("127.0.0.1", WithRetries(0), WithHTTPClient(&http.Client{Transport: transport}))
 			if err != nil {
 				t.Fatal(err)
 			}

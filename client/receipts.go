@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
-	"github.com/fenwick-commons/fenwick/internal/core/schema"
 )
 
 // ErrInvalidReceipt reports a receipt that is malformed, altered or from another network.
@@ -32,64 +30,129 @@ type (
 // It returns an error wrapping ErrUnavailable unless WriteQuorum holders of every record have signed, and
 // the receipt with one wrapping ErrReceiptNotNotarized unless a notary has countersigned every record.
 func (c *Client) GetReceipt(ctx context.Context, keys ...Key) (Receipt, error) {
-	var merged Receipt
-	recordByKey, hasCertificate := map[Key]receipt.Record{}, map[Position]bool{}
-	for pending, failureCount := slices.Clone(keys), 0; len(pending) > 0; {
-		batch := pending[:min(len(pending), receipt.MaxKeyCount)]
-		document, err := c.requestReceipts(ctx, batch)
-		if err != nil {
-			return Receipt{}, err
-		}
-		merged.Version, merged.Network = document.Version, document.Network
-		for _, certificate := range document.Certificates {
-			if !hasCertificate[certificate.Position] {
-				hasCertificate[certificate.Position] = true
-				merged.Certificates = append(merged.Certificates, certificate)
-			}
-		}
-		var failed []receipt.Record
-		for _, item := range document.Records {
-			previous := recordByKey[item.Key]
-			switch isSigned := len(previous.Signatures) > 0; {
-			case item.Error == "":
-				if recordByKey[item.Key] = item; item.NotaryError != "" && !isSigned {
-					pending = append(pending, item.Key) // It gets a second request, in case its group was changing.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	outcomes, err := collectResults(len(keys), func(report func(int, ReceiptOutcome)) error {
+		for first := 0; first < len(keys); first += receipt.MaxKeyCount {
+			err := c.StartReceipts(ctx, keys[first:min(first+receipt.MaxKeyCount, len(keys))], true, func(index int, outcome ReceiptOutcome) {
+				if len(outcome.Records) == 0 {
+					stop(outcome.Err)
 				}
-			case !isSigned:
-				failed = append(failed, item)
+				report(first+index, outcome)
+			})
+			if err != nil {
+				return err
 			}
 		}
-		// Holders may need several requests to read large records, so only one without any success counts as a failure.
-		if len(failed) < len(batch) {
-			failureCount = 0
-		} else if failureCount++; failureCount > c.retryCount {
-			return Receipt{}, fmt.Errorf("no receipt for record %s: %w: %s", failed[0].Key, ErrUnavailable, failed[0].Error)
-		}
-		pending = pending[len(batch):]
-		for _, item := range failed {
-			pending = append(pending, item.Key)
-		}
+		return nil
+	})
+	if err != nil || slices.ContainsFunc(outcomes, func(outcome ReceiptOutcome) bool { return len(outcome.Records) == 0 }) {
+		return Receipt{}, cmp.Or(context.Cause(ctx), err)
 	}
-	var err error
-	for _, key := range keys {
-		item := recordByKey[key]
-		if merged.Records = append(merged.Records, item); len(item.Countersignatures) == 0 && err == nil {
-			err = fmt.Errorf("%w: record %s: %s", ErrReceiptNotNotarized, key, cmp.Or(item.NotaryError, "the gateway's release asks no notary"))
+	var merged Receipt
+	hasCertificate := map[Position]bool{}
+	for _, outcome := range outcomes {
+		merged.Version, merged.Network, merged.Records, err = outcome.Version, outcome.Network, append(merged.Records, outcome.Records...), cmp.Or(err, outcome.Err)
+		for _, certificate := range outcome.Certificates {
+			if !hasCertificate[certificate.Position] {
+				hasCertificate[certificate.Position], merged.Certificates = true, append(merged.Certificates, certificate)
+			}
 		}
 	}
 	return merged, err
 }
 
-func (c *Client) requestReceipts(ctx context.Context, keys []Key) (Receipt, error) {
-	body, err := json.Marshal(schema.CheckRequest{Keys: keys})
+// ReceiptOutcome has the Receipt for one record, whose Certificates may include those of other records' signers.
+// It has no record after an Err, unless that is ErrReceiptNotNotarized.
+type ReceiptOutcome struct {
+	Receipt
+	Err error
+}
+
+type receiptItem struct {
+	index       int
+	key         Key
+	needsNotary bool
+	// isStored is set once a holder has signed or returned the record.
+	isStored bool
+	// signed is the latest response with the holders' signatures, reduced to this record.
+	signed Receipt
+}
+
+// StartReceipts is the Start form of GetReceipt, for up to MaxBatchCount keys. Without needsNotary, a record that
+// lacks only a countersignature gets one more request, in case its group was changing.
+func (c *Client) StartReceipts(ctx context.Context, keys []Key, needsNotary bool, report func(index int, outcome ReceiptOutcome)) error {
+	items := make([]*receiptItem, len(keys))
+	for index, key := range keys {
+		items[index] = &receiptItem{index: index, key: key, needsNotary: needsNotary}
+	}
+	return c.receipts.start(ctx, items, func(item *receiptItem, err error) {
+		if len(item.signed.Records) > 0 && err != nil && ctx.Err() == nil && !errors.Is(err, ErrReceiptNotNotarized) { // A later request has failed.
+			err = fmt.Errorf("%w: %w", ErrReceiptNotNotarized, err)
+		}
+		report(item.index, ReceiptOutcome{item.signed, err})
+	})
+}
+
+func (c *Client) attemptReceipts(ctx context.Context, items []*receiptItem) ([]error, error) {
+	keys := make([]Key, len(items))
+	for index, item := range items {
+		keys[index] = item.key
+	}
+	document, err := sendKeys[Receipt](ctx, c, "/v1/receipts", keys)
 	if err != nil {
-		return Receipt{}, err
+		return nil, err
 	}
-	document, err := sendForJSON[Receipt](ctx, c, http.MethodPost, "/v1/receipts", body)
-	if err == nil && !slices.EqualFunc(document.Records, keys, func(item receipt.Record, key Key) bool { return item.Key == key }) {
-		err = fmt.Errorf("the gateway's %d receipts do not match the %d requested keys", len(document.Records), len(keys))
+	if !slices.EqualFunc(document.Records, keys, func(item receipt.Record, key Key) bool { return item.Key == key }) {
+		return nil, fmt.Errorf("the gateway's %d receipts do not match the %d requested keys", len(document.Records), len(keys))
 	}
-	return document, err
+	errs := make([]error, len(items))
+	var unknownIndexes []int
+	for index, item := range items {
+		if errs[index] = item.addResponse(document, document.Records[index]); !item.isStored && c.recordRetryCount > 0 {
+			unknownIndexes = append(unknownIndexes, index)
+		}
+	}
+	// No retry gets a receipt for a missing or withheld record, and only a read tells those from one of a stalled group.
+	for indexes := range slices.Chunk(unknownIndexes, MaxBatchReadCount) {
+		keys = keys[:0]
+		for _, index := range indexes {
+			keys = append(keys, items[index].key)
+		}
+		outcomes, _ := c.requestBatch(ctx, keys) // Without outcomes, the records are retried.
+		for position, outcome := range outcomes {
+			index := indexes[position]
+			if errors.Is(outcome.Err, ErrNotFound) || errors.Is(outcome.Err, ErrWithheld) {
+				errs[index] = fmt.Errorf("%w: %w", errs[index].(*temporaryError).error, outcome.Err)
+			}
+			items[index].isStored = outcome.Err == nil || errors.Is(outcome.Err, ErrTooLarge)
+		}
+	}
+	return errs, nil
+}
+
+// addResponse keeps the signatures of result, which is a record of document, and returns what the item still lacks.
+func (item *receiptItem) addResponse(document Receipt, result receipt.Record) error {
+	awaitedMembers, wasSigned := result.AwaitedMembers, len(item.signed.Records) > 0
+	var err error
+	if result.Error != "" {
+		err = fmt.Errorf("no receipt for record %s: %w: %s", item.key, ErrUnavailable, result.Error)
+		item.isStored = item.isStored || len(awaitedMembers) > 0 && len(awaitedMembers) < GroupSize
+	} else {
+		result.AwaitedMembers = nil
+		item.isStored, item.signed = true, document
+		if item.signed.Records = []receipt.Record{result}; len(result.Countersignatures) > 0 {
+			return nil
+		}
+		err = fmt.Errorf("%w: record %s: %s", ErrReceiptNotNotarized, item.key, cmp.Or(result.NotaryError, "the gateway's release asks no notary"))
+		if result.NotaryError == "" || result.NotaryError == receipt.NoNotaryError {
+			return err
+		}
+	}
+	if wasSigned && !item.needsNotary {
+		return err
+	}
+	return &temporaryError{error: err, awaitedMembers: awaitedMembers}
 }
 
 // VerifyReceipt checks a receipt offline against the content of a network file, as "fenwick receipt verify" does. A receipt file may

@@ -20,7 +20,7 @@ import (
 
 // newPipeClient returns a client with the default transport, each of whose connections passes one request to serve.
 func newPipeClient(t *testing.T, serve func(io.Writer, *http.Request), options ...Option) *Client {
-	c, err := New("127.0.0.1", options...)
+	c, err := New("127.0.0.1", append([]Option{WithRetries(0)}, options...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -135,7 +135,7 @@ func TestGetResumesAnInterruptedDownload(t *testing.T) {
 			var requestCount atomic.Int64
 			c := newPipeClient(t, func(w io.Writer, request *http.Request) {
 				testCase.serve(w, request, int(requestCount.Add(1)-1))
-			}, WithRetries(testCase.retryCount))
+			}, WithRetries(testCase.retryCount), WithRetryTimeout(0))
 			actual, err := c.Get(t.Context(), ComputeKey(data))
 			if !errors.Is(err, testCase.expectedError) || bytes.Equal(actual, data) != (err == nil) || requestCount.Load() != testCase.expectedRequestCount {
 				t.Errorf("%s: Get returned %d bytes and %v after %d requests, expected %v after %d",

@@ -17,12 +17,24 @@ func init() {
 // bindArchiveCommand adds the gateway flags to command and makes run its action.
 func bindArchiveCommand(command *cobra.Command, run func(gateway *client.Client, console archive.Console, arguments []string) error) *cobra.Command {
 	flags := addGatewayFlags(command)
+	flags.waitsForOutages = true
+	retryTimeout := command.Flags().Duration("retry-timeout", 0,
+		"how long to retry a record while its group or the gateway is unavailable; 0 leaves only --retries (default 1.5 departure timeouts, normally 15m)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *retryTimeout < 0 {
+			return fmt.Errorf("--retry-timeout is %v, expected at least 0", *retryTimeout)
+		} else if command.Flags().Changed("retry-timeout") {
+			flags.retryOptions = append(flags.retryOptions, client.WithRetryTimeout(*retryTimeout))
+		}
+		if parallelism, err := command.Flags().GetInt("parallel"); err == nil {
+			flags.retryOptions = append(flags.retryOptions, client.WithRetryParallelism(parallelism))
+		}
 		gateway, err := flags.newClient()
 		if err != nil {
 			return err
 		}
 		defer gateway.Close()
+		defer archive.ReportWaits(command.Context(), gateway, command.ErrOrStderr())()
 		return run(gateway, archive.Console{Stdout: command.OutOrStdout(), Stderr: command.ErrOrStderr()}, arguments)
 	}
 	return command
@@ -93,7 +105,7 @@ Exit status: 0 if every file is present with the right content, 1 otherwise.`,
 
 func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "check --gateway URL MANIFEST|CID[/PATH]",
+		Use:   "check --gateway URL MANIFEST|KEY|CID[/PATH]",
 		Short: "Count the freshly proved copies of each file in a manifest or an imported tree",
 		Long: `Challenge the close group of each record in MANIFEST, and print a verdict (ok, low, missing or unknown)
 with the number of members that proved possession. MANIFEST is a sha256sum or BagIt manifest, a bag's directory, or "-".

@@ -22,6 +22,9 @@ import (
 type gatewayFlags struct {
 	url, token string
 	retryCount int
+	// waitsForOutages lets the calls about records go on after retryCount, as retryOptions configure.
+	waitsForOutages bool
+	retryOptions    []client.Option
 	// dataDirectory, unless empty, selects the gateway of the node in it. defaultURL applies if nothing selects one.
 	dataDirectory, defaultURL string
 }
@@ -71,7 +74,11 @@ func (f *gatewayFlags) newClient() (*client.Client, error) {
 
 // listRetryOptions lets a refused request wait for as long as the command's others succeed, which ends with the command's work.
 func (f *gatewayFlags) listRetryOptions() []client.Option {
-	return []client.Option{client.WithRetries(f.retryCount), client.WithBackpressureTimeout(math.MaxInt64)}
+	options := []client.Option{client.WithRetries(f.retryCount), client.WithBackpressureTimeout(math.MaxInt64)}
+	if !f.waitsForOutages {
+		return append(options, client.WithRetryTimeout(0))
+	}
+	return append(options, f.retryOptions...)
 }
 
 // newNodeClient is newClient, and checks that the gateway which --data-dir selects is that node's.

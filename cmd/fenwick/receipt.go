@@ -53,7 +53,7 @@ func newReceiptCommand() *cobra.Command {
 
 func newReceiptCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "create --gateway URL MANIFEST|CID[/PATH] -o RECEIPT",
+		Use:   "create --gateway URL MANIFEST|KEY|CID[/PATH] -o RECEIPT",
 		Short: "Get a receipt, dated now, for an earlier deposit",
 		Args:  cobra.ExactArgs(1),
 	}

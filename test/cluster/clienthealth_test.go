@@ -18,7 +18,7 @@ func TestHealthFollowsFailedRequests(t *testing.T) {
 		cluster.runDevnet("restart", node.Name)
 		waitForStatus(t, node, "active, voting")
 	}
-	gateway, err := client.New(entry.Gateway)
+	gateway, err := client.New(entry.Gateway, client.WithRetries(0))
 	requireNoError(t, err)
 	defer gateway.Close()
 	for _, item := range generateLargeRecords(80) {

@@ -8,5 +8,29 @@ func init() {
 		{"receipts wait for a stalled group", detectByTest("testing/sim", "TestStalledGroupDelaysNoOtherRecordOfItsBatch"), []edit{
 			{"protocol/attest/collector.go", "pending = slices.DeleteFunc(pending, c.isStalled)", ""},
 		}},
+		{"retries end with their count", detectByTest("../client", "TestRecordCallsOutlastAnOutageUpToTheRetryTimeout"), []edit{
+			{"../client/retry.go", " && time.Since(firstFailedAt) >= c.getRetryTimeout()", ""},
+		}},
+		{"an unknown gateway gets the retry timeout", detectByTest("../client", "TestPermanentFailuresEndAtOnce"), []edit{
+			{"../client/retry.go", " || !c.hasGatewayAnswered.Load()", ""},
+		}},
+		{"a missing record's receipt is retried", detectByTest("../client", "TestPermanentFailuresEndAtOnce"), []edit{
+			{"../client/receipts.go", "errors.Is(outcome.Err, ErrNotFound) || ", ""},
+		}},
+		{"each stalled record is a probe", detectByTest("../client", "TestRecordsThatAwaitTheSameMembersShareOneProbe"), []edit{
+			{"../client/retryqueue.go", `s.key == "" || len`, `s.key != "" || len`},
+		}},
+		{"a record whose retries end counts as saved", detectByTest("cli/archive", "TestStalledRecordFailsItsCommandAfterOneRetryTimeout"), []edit{
+			{"../client/retryqueue.go", "err = q.client.wrapExhaustedError(failure.error)", "err = nil"},
+		}},
+		{"a stalled record keeps its window's slot", detectByTest("cli/archive", "TestCommandsGoOnBesideStalledRecordsAndOutlastARestart"), []edit{
+			{"cli/archive/pipeline.go", "task.process(p.ctx, admitNext)", "task.process(p.ctx, func() {})"},
+		}},
+		{"retained windows have no limit", detectByTest("cli/archive", "TestRetainedWindowsAreBounded"), []edit{
+			{"cli/archive/pipeline.go", "semaphore.NewWeighted(maxRetainedBytes)", "semaphore.NewWeighted(1 << 60)"},
+		}},
+		{"an overdue upload keeps its slots", detectByTest("cli/archive", "TestOverdueUploadsPassOnTheirSlotsUpToALimit"), []edit{
+			{"cli/archive/uploadslots.go", "for len(s.active) > 0 &&", "for false &&"},
+		}},
 	})
 }

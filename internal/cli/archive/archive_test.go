@@ -48,7 +48,7 @@ func newFixture(t *testing.T) *fixture {
 	node := fakenode.New()
 	server := httptest.NewServer(gateway.New(gateway.Config{Node: node, TrustsLocalUsers: true}))
 	t.Cleanup(server.Close)
-	return &fixture{node: node, gateway: must(client.New(server.URL))}
+	return &fixture{node: node, gateway: must(client.New(server.URL, client.WithRetries(0)))}
 }
 
 func (f *fixture) resetConsole() Console {

@@ -19,6 +19,8 @@ type batchReader struct {
 	gateway *client.Client
 	// isUnsupported is set once a gateway or a proxy has refused the route.
 	isUnsupported atomic.Bool
+	// expired has the error of each key whose retries in a batch have timed out, so that its single read does not wait as long again.
+	expired sync.Map
 
 	mutex       sync.Mutex // Protects the fields below.
 	queue       []queuedRead
@@ -33,7 +35,42 @@ type queuedRead struct {
 
 // newSource returns a source of blocks that reads small files in batches.
 func newSource(gateway *client.Client) tree.Source {
-	return tree.Source{Fetch: gateway.Get, FetchSmall: (&batchReader{gateway: gateway}).fetchSmall}
+	return newSourceWithLimit(gateway, func(fetch tree.Fetch) tree.Fetch { return fetch })
+}
+
+// newSourceWithLimit is newSource whose single reads pass through limit, but only for their first attempts.
+func newSourceWithLimit(gateway *client.Client, limit func(tree.Fetch) tree.Fetch) tree.Source {
+	reader := &batchReader{gateway: gateway}
+	startFetch := limit(reader.startFetch)
+	return tree.Source{FetchSmall: reader.fetchSmall, Fetch: func(ctx context.Context, key client.Key) ([]byte, error) {
+		data, err := startFetch(ctx, key)
+		if pending, isPending := errors.AsType[pendingRead](err); isPending {
+			return pending.wait()
+		}
+		return data, err
+	}}
+}
+
+// pendingRead is the error of startFetch for a record that the client is retrying. It receives the result.
+type pendingRead chan client.GetOutcome
+
+func (pendingRead) Error() string { return "the read is being retried" }
+
+func (p pendingRead) wait() ([]byte, error) {
+	outcome := <-p
+	return outcome.Data, outcome.Err
+}
+
+// startFetch is a tree.Fetch that returns after the first attempt, possibly with a pendingRead.
+func (r *batchReader) startFetch(ctx context.Context, key client.Key) ([]byte, error) {
+	if err, isExpired := r.expired.LoadAndDelete(key); isExpired {
+		return nil, err.(error)
+	}
+	pending := make(pendingRead, 1)
+	if r.gateway.StartGet(ctx, key, func(outcome client.GetOutcome) { pending <- outcome }); len(pending) == 0 {
+		return nil, pending
+	}
+	return pending.wait()
 }
 
 // fetchSmall implements tree.Source.FetchSmall. A single read reports any failure, so all callers may share ctx.
@@ -69,15 +106,22 @@ func (r *batchReader) sendBatches(ctx context.Context) {
 		for index, read := range reads {
 			keys[index] = read.key
 		}
-		outcomes, err := r.gateway.GetBatch(ctx, keys)
-		if isRouteRefused(err) {
-			r.isUnsupported.Store(true)
-		}
-		for index, read := range reads {
-			if err == nil && outcomes[index].Err == nil {
-				read.result <- outcomes[index].Data
+		report := func(index int, outcome client.GetOutcome) {
+			read := reads[index]
+			if outcome.Err == nil {
+				read.result <- outcome.Data
+			} else if errors.Is(outcome.Err, client.ErrRetryTimeout) {
+				r.expired.Store(read.key, outcome.Err)
 			}
 			close(read.result)
+		}
+		if err := r.gateway.StartGetBatch(ctx, keys, report); err != nil {
+			if isRouteRefused(err) {
+				r.isUnsupported.Store(true)
+			}
+			for index := range reads {
+				report(index, client.GetOutcome{Err: err})
+			}
 		}
 	}
 }

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -22,8 +22,12 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
-// lookupConcurrency is the number of a window's imported files that Check compares with their checksums at once. Each holds up to 15 chunks.
-const lookupConcurrency = 8
+const (
+	// lookupConcurrency is the number of imported files that Check compares with their checksums at once. Each holds up to 15 chunks.
+	lookupConcurrency = 16
+	// checkedKeyBytes is about the memory of a key's item and result.
+	checkedKeyBytes = 800
+)
 
 // verdict classifies the copies of a record.
 type verdict string
@@ -125,22 +129,45 @@ func quoteUnprintable(name string) string {
 	return strconv.Quote(name)
 }
 
+// readManifest visits the entries of the manifest at path. A key stands for itself, unless a manifest has that name: the file may as well be the record.
 func readManifest(path string, visit func(manifest.Entry) error) error {
+	if key, err := client.ParseKey(trimSource(path)); err == nil && !isManifest(path) {
+		return visit(manifest.Entry{Key: key})
+	}
 	if path == stdinPath {
 		return manifest.Read(os.Stdin, "stdin", visit)
 	}
 	return manifest.ReadFile(path, visit)
 }
 
+// isManifest reports whether the file at path starts with an entry.
+func isManifest(path string) bool {
+	errHasEntry := errors.New("the manifest has an entry")
+	return errors.Is(manifest.ReadFile(path, func(manifest.Entry) error { return errHasEntry }), errHasEntry)
+}
+
+// checker runs the checks of one command.
+type checker struct {
+	gateway   *client.Client
+	progress  *progress
+	minCopies int
+	// source is that of Check, and imported may be nil.
+	source                  string
+	imported                *importedTree
+	batchSlots, lookupSlots *semaphore.Weighted
+}
+
 // checkItems sets the checks of items.
-func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) error {
+func (c *checker) checkItems(ctx context.Context, items []*checkItem, admitNext func()) error {
 	var keys []client.Key
 	for _, item := range items {
 		keys = append(keys, item.Keys...)
 	}
-	checks, err := requestInKeyOrder(ctx, checker.batchSlots, keys, func(ctx context.Context, batch []client.Key) ([]client.CopyCheck, error) {
-		defer checker.progress.advance(len(batch))
-		return checker.checkCopies(ctx, batch)
+	checks, err := requestInKeyOrder(ctx, c.batchSlots, keys, admitNext, func(ctx context.Context, batch []client.Key, report func(int, client.CopyCheck, error)) error {
+		return c.gateway.StartChecks(ctx, batch, c.minCopies, func(index int, check client.CopyCheck, err error) {
+			c.progress.advance(1)
+			report(index, check, err)
+		})
 	})
 	if err != nil {
 		return err
@@ -151,28 +178,30 @@ func checkItems(ctx context.Context, checker *copyChecker, items ...*checkItem) 
 	return nil
 }
 
-// checkWindow is checkItems, except that a checksum which is not a record stands for the blocks of its file in imported, which may be nil.
-func checkWindow(ctx context.Context, checker *copyChecker, imported *importedTree, source string, items []*checkItem) error {
-	if err := checkItems(ctx, checker, items...); err != nil || imported == nil {
+// checkWindow is checkItems, except that a checksum which is not a record stands for the blocks of its file in the imported tree.
+func (c *checker) checkWindow(ctx context.Context, items []*checkItem, admitNext func()) error {
+	if err := c.checkItems(ctx, items, admitNext); err != nil || c.imported == nil {
 		return err
 	}
 	absent := slices.DeleteFunc(slices.Clone(items), func(item *checkItem) bool { return !item.isManifestEntry || !item.checks[0].NotFound })
-	var lookups errgroup.Group
-	lookups.SetLimit(lookupConcurrency)
+	var lookups sync.WaitGroup
 	for _, item := range absent {
-		lookups.Go(func() error {
-			keys, err := imported.listBlockKeys(ctx, item.Path, item.key, listLocalPaths(source, item.Path))
+		if c.lookupSlots.Acquire(ctx, 1) != nil {
+			break
+		}
+		lookups.Go(func() {
+			defer c.lookupSlots.Release(1)
+			keys, err := c.imported.listBlockKeys(ctx, item.Path, item.key, listLocalPaths(c.source, item.Path))
 			if err == nil {
 				item.Keys, item.checks = keys, nil
 			} else {
 				item.checks[0].Error = err.Error()
 				item.checks[0].NotFound = errors.Is(err, client.ErrNotFound) || errors.Is(err, tree.ErrNoEntry) || errors.Is(err, errOtherContent)
 			}
-			return nil
 		})
 	}
-	_ = lookups.Wait() // Each item has its own error.
-	return checkItems(ctx, checker, slices.DeleteFunc(absent, func(item *checkItem) bool { return item.checks != nil })...)
+	lookups.Wait()
+	return c.checkItems(ctx, slices.DeleteFunc(absent, func(item *checkItem) bool { return item.checks != nil }), admitNext)
 }
 
 // readItems visits the entries of source, which is a manifest's path, "CID" or "CID/PATH".
@@ -195,7 +224,7 @@ func readItems(ctx context.Context, gateway *client.Client, source string, visit
 	return newSource(gateway).WalkBlocks(ctx, root, label, func(blocks tree.Blocks) error { return visit(&checkItem{Blocks: blocks, key: blocks.Keys[0]}) })
 }
 
-// Check prints the number of freshly proved copies of each entry of source, in order. source is a manifest's path, "CID" or "CID/PATH".
+// Check prints the number of freshly proved copies of each entry of source, in order. source is a manifest's path, a key, "CID" or "CID/PATH".
 // It returns an error unless every record has options.MinCopies.
 func Check(ctx context.Context, gateway *client.Client, console Console, source string, options CheckOptions) error {
 	if options.MinCopies < 1 || options.MinCopies > client.GroupSize {
@@ -207,14 +236,18 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 	}
 	progress := startProgress(console, "check", false, func() int64 { return -1 })
 	pipeline := newPipeline(ctx, maxConcurrentWindows)
-	checker := &copyChecker{checkKeys: gateway.CheckCopies, batchSlots: semaphore.NewWeighted(maxConcurrentBatches), progress: progress}
+	checker := &checker{
+		gateway: gateway, progress: progress, minCopies: options.MinCopies, source: source, imported: imported,
+		batchSlots: semaphore.NewWeighted(maxConcurrentBatches), lookupSlots: semaphore.NewWeighted(lookupConcurrency),
+	}
 	counts, hasMissingChecksum, condition := map[verdict]int{}, false, ""
 	var pending []*checkItem
 	pendingKeyCount, windowCount := 0, 0
 	submitPending := func() error {
-		items := pending
+		items, task := pending, windowTask{resultBytes: pendingKeyCount * checkedKeyBytes}
 		pending, pendingKeyCount, windowCount = nil, 0, windowCount+1
-		return pipeline.submit(func(ctx context.Context) error { return checkWindow(ctx, checker, imported, source, items) }, func() error {
+		task.process = func(ctx context.Context, admitNext func()) error { return checker.checkWindow(ctx, items, admitNext) }
+		task.report = func() error {
 			for _, item := range items {
 				result := item.computeResult(options.MinCopies)
 				counts[result.Verdict]++
@@ -227,7 +260,8 @@ func Check(ctx context.Context, gateway *client.Client, console Console, source 
 				}
 			}
 			return nil
-		})
+		}
+		return pipeline.submit(task)
 	}
 
 	err = readItems(pipeline.ctx, gateway, source, func(item *checkItem) error {

@@ -62,9 +62,7 @@ func resolveSource(ctx context.Context, gateway *client.Client, source string) (
 
 // newLimitedSource is newSource for a reader of many chunks.
 func newLimitedSource(gateway *client.Client) tree.Source {
-	source := newSource(gateway)
-	source.Fetch = limitFetch(source.Fetch)
-	return source
+	return newSourceWithLimit(gateway, limitFetch)
 }
 
 // Export writes the entry at source, "CID" or "CID/PATH", to outputPath. An outputPath of "-" selects Stdout, and an

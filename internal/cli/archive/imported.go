@@ -40,7 +40,7 @@ func openImportedTree(ctx context.Context, gateway *client.Client, source string
 	if err != nil {
 		return nil, fmt.Errorf("--cid: %w", err)
 	}
-	return &importedTree{newCachedFetch(limitFetch(gateway.Get)), entry.CID}, nil
+	return &importedTree{newCachedFetch(newLimitedSource(gateway).Fetch), entry.CID}, nil
 }
 
 // cachedBlockCount blocks below the size of a chunk take at most 64 MiB.

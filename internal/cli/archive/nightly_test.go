@@ -50,7 +50,7 @@ func (f *fixture) countRequests(t *testing.T, refusedPaths ...string) func(route
 		handler.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
-	f.gateway = must(client.New(server.URL))
+	f.gateway = must(client.New(server.URL, client.WithRetries(0)))
 	return func(route string) int {
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -64,7 +64,7 @@ func TestCommandsStartWithFewConcurrentReads(t *testing.T) {
 			})
 			result := make(chan error)
 			go func() {
-				result <- testCase.run(ctx, must(client.New("127.0.0.1", client.WithHTTPClient(&http.Client{Transport: transport}))))
+				result <- testCase.run(ctx, must(client.New("127.0.0.1", client.WithRetries(0), client.WithHTTPClient(&http.Client{Transport: transport}))))
 			}()
 			time.Sleep(time.Minute)
 			// A cancellation reaches the reads one by one, and each that ends lets another start, so the count precedes it.
@@ -130,7 +130,7 @@ func TestRestoreStopsSoonIfTheGatewayIsDown(t *testing.T) {
 			}
 			return nil, io.ErrUnexpectedEOF
 		})
-		startedAt, c := time.Now(), must(client.New("127.0.0.1", client.WithHTTPClient(&http.Client{Transport: transport})))
+		startedAt, c := time.Now(), must(client.New("127.0.0.1", client.WithRetries(0), client.WithHTTPClient(&http.Client{Transport: transport})))
 		err := Restore(t.Context(), c, Console{Stdout: io.Discard, Stderr: io.Discard}, "records", RestoreOptions{OutputDirectory: "output", Parallelism: DefaultRestoreParallelism})
 		expectContains(t, fmt.Sprint(err), "stopped after 100 failed reads")
 		if elapsed := time.Since(startedAt); elapsed > 8*failureDuration {

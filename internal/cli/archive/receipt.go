@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/ipfs/go-cid"
@@ -25,6 +24,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
+
+// signedRecordBytes is about the memory of a record's signatures, and of its share of their certificates.
+const signedRecordBytes = 2500
 
 // ReceiptOptions configures the creation of a receipt.
 type ReceiptOptions struct {
@@ -79,7 +81,7 @@ func parseRoots(output string) (roots []cid.Cid) {
 	return roots
 }
 
-// CreateReceipt writes the receipt for source, which is a manifest's path, "CID" or "CID/PATH".
+// CreateReceipt writes the receipt for source, which is a manifest's path, a key, "CID" or "CID/PATH".
 func CreateReceipt(ctx context.Context, gateway *client.Client, console Console, source string, options ReceiptOptions) error {
 	if err := options.prepare(ctx); err != nil {
 		return err
@@ -231,30 +233,30 @@ func (w *receiptWriter) submitPending() error {
 	if len(records) == 0 {
 		return nil
 	}
+	task := windowTask{resultBytes: len(records)*signedRecordBytes + w.pendingBytes}
 	w.pending, w.pendingBytes, w.roots, w.windowCount = nil, 0, nil, w.windowCount+1
 	var signed []client.Receipt
-	return w.pipeline.submit(func(ctx context.Context) (err error) {
+	task.process = func(ctx context.Context, admitNext func()) (err error) {
 		keys := make([]client.Key, len(records))
 		for index := range records {
 			keys[index] = records[index].Key
 		}
-		signed, err = requestInKeyOrder(ctx, w.batchSlots, keys, w.requestSignatures)
+		signed, err = requestInKeyOrder(ctx, w.batchSlots, keys, admitNext, w.startSignatures)
 		return err
-	}, func() error { return w.writeDocuments(roots, records, signed) })
+	}
+	task.report = func() error { return w.writeDocuments(roots, records, signed) }
+	return w.pipeline.submit(task)
 }
 
-// requestSignatures returns, for each of keys, a document with that one record and the certificates of the whole response.
-func (w *receiptWriter) requestSignatures(ctx context.Context, keys []client.Key) ([]client.Receipt, error) {
-	document, err := w.gateway.GetReceipt(ctx, keys...)
-	if w.allowsUnnotarized && errors.Is(err, client.ErrReceiptNotNotarized) {
-		err = nil
-	}
-	signed := slices.Repeat([]client.Receipt{document}, len(document.Records))
-	for index := range signed {
-		signed[index].Records = document.Records[index : index+1]
-	}
-	w.progress.advance(len(signed))
-	return signed, err
+// startSignatures is a batchStarter whose result is a document with one record, and the certificates of its whole response.
+func (w *receiptWriter) startSignatures(ctx context.Context, keys []client.Key, report func(int, client.Receipt, error)) error {
+	return w.gateway.StartReceipts(ctx, keys, !w.allowsUnnotarized, func(index int, outcome client.ReceiptOutcome) {
+		if w.allowsUnnotarized && errors.Is(outcome.Err, client.ErrReceiptNotNotarized) {
+			outcome.Err = nil
+		}
+		w.progress.advance(1)
+		report(index, outcome.Receipt, outcome.Err)
+	})
 }
 
 // writeDocuments writes records with the signatures in signed, which is parallel to them.

@@ -41,8 +41,10 @@ type RestoreOptions struct {
 }
 
 type restorer struct {
-	source tree.Source
-	output *outputfile.Directory
+	reader *batchReader
+	// startFetch is that of reader, with a limit.
+	startFetch tree.Fetch
+	output     *outputfile.Directory
 	// imported may be nil.
 	imported *importedTree
 	// readSlots bounds the files that are compared, or read on their own.
@@ -74,12 +76,12 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 	}
 	removeLeftovers := output.DeferRemovals()
 	r := &restorer{
-		source: newSource(gateway), output: output, imported: imported, readSlots: semaphore.NewWeighted(int64(max(readCount, 1))), seed: maphash.MakeSeed(),
+		reader: &batchReader{gateway: gateway}, output: output, imported: imported, readSlots: semaphore.NewWeighted(int64(max(readCount, 1))), seed: maphash.MakeSeed(),
 	}
 	for index := range r.pathLocks {
 		r.pathLocks[index] = semaphore.NewWeighted(1)
 	}
-	r.source.Fetch = limitRecordFetch(r.source.Fetch)
+	r.startFetch = limitRecordFetch(r.reader.startFetch)
 	progress := startProgress(console, "restore", false, func() int64 { return -1 })
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -144,7 +146,7 @@ func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path
 	var data []byte
 	isFetched := false
 	if _, err := r.output.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		data, isFetched = r.source.FetchSmall(ctx, entry.Key)
+		data, isFetched = r.reader.fetchSmall(ctx, entry.Key)
 	}
 	if !isFetched {
 		report(r.restoreSingleRecord(ctx, entry, path))
@@ -165,15 +167,15 @@ func (r *restorer) restoreRecord(ctx context.Context, entry manifest.Entry, path
 }
 
 func (r *restorer) restoreSingleRecord(ctx context.Context, entry manifest.Entry, path string) error {
-	if err := r.readSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer r.readSlots.Release(1)
 	pathLock := r.pathLocks[maphash.String(r.seed, path)%uint64(len(r.pathLocks))]
 	if err := pathLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer pathLock.Release(1)
+	if err := r.readSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.readSlots.Release(1)
 	if err := r.checkExistingFile(path, entry.Key); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -184,8 +186,14 @@ func (r *restorer) restoreSingleRecord(ctx context.Context, entry manifest.Entry
 	return err
 }
 
+// downloadFile needs one of readSlots, which it lends to other files while its record waits for a retry.
 func (r *restorer) downloadFile(ctx context.Context, entry manifest.Entry, path string) error {
-	data, err := r.source.Fetch(ctx, entry.Key)
+	data, err := r.startFetch(ctx, entry.Key)
+	if pending, isPending := errors.AsType[pendingRead](err); isPending {
+		r.readSlots.Release(1)
+		data, err = pending.wait()
+		_ = r.readSlots.Acquire(context.WithoutCancel(ctx), 1) // It cannot fail.
+	}
 	switch {
 	case err == nil:
 		return r.createFile(path, int64(len(data)), func(file io.Writer) error {

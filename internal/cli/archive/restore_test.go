@@ -70,7 +70,7 @@ func TestRestoreStopsWhenReadsKeepFailing(t *testing.T) {
 	writeFile("manifest", writeNumberedFiles(3*maxGatewayFailureCount))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	defer server.Close()
-	err := Restore(t.Context(), must(client.New(server.URL)), f.resetConsole(), "manifest", restoreOptions)
+	err := Restore(t.Context(), must(client.New(server.URL, client.WithRetries(0))), f.resetConsole(), "manifest", restoreOptions)
 	expectContains(t, fmt.Sprint(err), "stopped after 100 failed reads")
 }
 

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,8 @@ const (
 
 	// A window also ends at maxEntryCount entries, which include the repeated ones.
 	maxEntryCount = 2 * maxWindowKeyCount
+	// uploadEntryBytes is about the memory of an entry and its upload, without the name and the record's bytes.
+	uploadEntryBytes = 200
 	// markSaved samples sampleCount of a window's records of at most maxSampledBytes.
 	sampleCount     = 16
 	maxSampledBytes = 64 << 10
@@ -48,7 +51,7 @@ type UploadOptions struct {
 	Force bool
 }
 
-// upload is the state of one distinct record of a window.
+// upload is the state of one distinct record of a window. Its Data is nil once it has a result.
 type upload struct {
 	record.Record
 	wasSaved bool
@@ -56,9 +59,10 @@ type upload struct {
 }
 
 type uploadWindow struct {
-	entries   []manifest.Entry
-	uploads   map[record.Key]*upload
-	byteCount int
+	entries []manifest.Entry
+	uploads map[record.Key]*upload
+	// byteCount is the size of the records, and nameBytes that of the entries' names.
+	byteCount, nameBytes int
 }
 
 // uploader saves a stream of records in bounded memory. It skips a record only if a check reports it as saved:
@@ -71,10 +75,11 @@ type uploader struct {
 	// reportSaved receives the saved entries in the order of the calls of add.
 	reportSaved func(manifest.Entry) error
 	pipeline    *pipeline
-	// slots bound the uploads, and batchSlots the confirmations.
-	slots, batchSlots *semaphore.Weighted
-	pending           uploadWindow
-	windowCount       int
+	slots       *uploadSlots
+	// batchSlots bound the confirmations.
+	batchSlots  *semaphore.Weighted
+	pending     uploadWindow
+	windowCount int
 	// isProbablySaved has keys for which markSaved always asks. It may be nil.
 	isProbablySaved map[record.Key]bool
 	// isBatchRouteRefused is set once a gateway or a proxy has refused a request with several records.
@@ -97,7 +102,7 @@ func newUploader(ctx context.Context, gateway *client.Client, options UploadOpti
 	return &uploader{
 		ctx: ctx, gateway: gateway, options: options, progress: progress, reportSaved: reportSaved,
 		pipeline: newPipeline(ctx, maxConcurrentWindows),
-		slots:    semaphore.NewWeighted(int64(options.Parallelism)), batchSlots: semaphore.NewWeighted(maxConcurrentBatches),
+		slots:    newUploadSlots(options.Parallelism), batchSlots: semaphore.NewWeighted(maxConcurrentBatches),
 	}, nil
 }
 
@@ -110,7 +115,7 @@ func (u *uploader) add(name string, item record.Record) error {
 		u.pending.uploads = map[record.Key]*upload{}
 	}
 	u.pending.entries = append(u.pending.entries, manifest.Entry{Key: item.Key, Name: name})
-	if u.pending.uploads[item.Key] == nil {
+	if u.pending.nameBytes += len(name); u.pending.uploads[item.Key] == nil {
 		u.pending.uploads[item.Key] = &upload{Record: item}
 		u.pending.byteCount += len(item.Data)
 	} else {
@@ -132,9 +137,11 @@ func (u *uploader) getQuotaRefusal() error {
 func (u *uploader) submitPending() error {
 	submitted := u.pending
 	u.pending, u.windowCount = uploadWindow{}, u.windowCount+1
-	return u.pipeline.submit(
-		func(ctx context.Context) error { return u.saveWindow(ctx, submitted) },
-		func() error { return u.reportWindow(submitted) })
+	return u.pipeline.submit(windowTask{
+		resultBytes: len(submitted.entries)*uploadEntryBytes + submitted.nameBytes, recordBytes: submitted.byteCount,
+		process: func(ctx context.Context, admitNext func()) error { return u.saveWindow(ctx, submitted, admitNext) },
+		report:  func() error { return u.reportWindow(submitted) },
+	})
 }
 
 // flush returns nil once every record so far is saved.
@@ -171,43 +178,58 @@ func (u *uploader) confirmUploads(ctx context.Context, items []*upload) error {
 	for index, item := range items {
 		keys[index] = item.Key
 	}
-	isSaved, err := requestInKeyOrder(ctx, u.batchSlots, keys, func(ctx context.Context, batch []client.Key) ([]bool, error) {
+	isSaved, err := requestInKeyOrder(ctx, u.batchSlots, keys, func() {}, func(ctx context.Context, batch []client.Key, report func(int, bool, error)) error {
 		isSaved, err := u.gateway.ConfirmSaved(ctx, batch)
-		if isRequestFailure(err) || isRouteRefused(err) {
-			return nil, nil
+		if err != nil && !isRequestFailure(err) && !isRouteRefused(err) {
+			return err
 		}
-		return isSaved, err
+		for index := range batch {
+			report(index, err == nil && isSaved[index], nil)
+		}
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("check for saved records: %w", err)
 	}
 	for index, item := range items {
 		if item.wasSaved = isSaved[index]; item.wasSaved {
-			u.countSkipped(item.Record)
+			u.skippedCount.Add(1)
+			u.releaseRecord(item)
 		}
 	}
 	return nil
 }
 
-func (u *uploader) saveWindow(ctx context.Context, window uploadWindow) error {
+func (u *uploader) saveWindow(ctx context.Context, window uploadWindow, admitNext func()) error {
 	uploads := slices.SortedFunc(maps.Values(window.uploads), func(a, b *upload) int { return a.Key.Compare(b.Key) })
 	if !u.options.Force {
 		if err := u.markSaved(ctx, uploads); err != nil {
 			return err
 		}
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for _, items := range u.planRequests(uploads) {
-		slotCount := int64(min(u.options.Parallelism, max((len(items)+1)/2, len(items[0].Data)/slotBytes)))
-		if err := u.slots.Acquire(groupContext, slotCount); err != nil {
-			return cmp.Or(group.Wait(), err)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var pending sync.WaitGroup
+	report := func(item *upload, err error) {
+		if err := u.recordResult(item, err); err != nil {
+			stop(err)
 		}
-		group.Go(func() error {
-			defer u.slots.Release(slotCount)
-			return u.saveRecords(groupContext, items)
+		pending.Done()
+	}
+	for _, items := range u.planRequests(uploads) {
+		releaseSlots, err := u.slots.acquire(ctx, max((len(items)+1)/2, len(items[0].Data)/slotBytes))
+		if err != nil {
+			break
+		}
+		pending.Add(len(items))
+		pending.Go(func() {
+			defer releaseSlots()
+			u.startUploads(ctx, items, report)
 		})
 	}
-	return group.Wait()
+	admitNext()
+	pending.Wait()
+	return context.Cause(ctx)
 }
 
 // planRequests returns the records of each request for what is not saved yet. Two combined records share a slot, so two requests overlap.
@@ -232,63 +254,61 @@ func (u *uploader) planRequests(uploads []*upload) (requests [][]*upload) {
 	return requests
 }
 
-// saveRecords sends items in one request, and then each that is not saved in a request of its own, which has retries.
-func (u *uploader) saveRecords(ctx context.Context, items []*upload) error {
-	var outcomes []client.PutOutcome
+// startUploads sends items in one request or, if that is refused as a whole, each in its own. It calls report once for each, possibly after it has returned.
+func (u *uploader) startUploads(ctx context.Context, items []*upload, report func(*upload, error)) {
+	var batchErr error
 	if len(items) > 1 && u.getQuotaRefusal() == nil {
 		records := make([][]byte, len(items))
 		for index, item := range items {
 			records[index] = item.Data
 		}
-		var err error
-		if outcomes, err = u.gateway.PutBatch(ctx, records); isRouteRefused(err) {
+		switch err := u.gateway.StartPutBatch(ctx, records, func(index int, outcome client.PutOutcome) { report(items[index], outcome.Err) }); {
+		case err == nil:
+			return
+		case isRouteRefused(err):
 			u.isBatchRouteRefused.Store(true)
-		} else if err != nil && !isRequestFailure(err) {
-			return err
+		case !isRequestFailure(err):
+			batchErr = err
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit((len(items) + 1) / 2)
-	for index, item := range items {
-		if outcomes != nil && outcomes[index].Err == nil {
-			u.countUpload(item)
-			continue
-		}
-		group.Go(func() error { return u.saveRecord(ctx, item) })
+	var requests errgroup.Group
+	requests.SetLimit((len(items) + 1) / 2)
+	for _, item := range items {
+		requests.Go(func() error {
+			if err := cmp.Or(batchErr, u.getQuotaRefusal()); err != nil {
+				report(item, err)
+			} else {
+				u.gateway.StartPut(ctx, item.Data, func(_ client.WriteResult, err error) { report(item, err) })
+			}
+			return nil
+		})
 	}
-	return group.Wait()
+	_ = requests.Wait() // Each item has its own result.
 }
 
-func (u *uploader) countSkipped(item record.Record) {
+func (u *uploader) releaseRecord(item *upload) {
 	u.progress.advance(len(item.Data))
-	u.skippedCount.Add(1)
+	u.pipeline.releaseBytes(len(item.Data))
+	item.Data = nil
 }
 
-func (u *uploader) countUpload(item *upload) {
-	u.progress.advance(len(item.Data))
-	u.uploadedCount.Add(1)
-	u.uploadedBytes.Add(int64(len(item.Data)))
-}
-
-func (u *uploader) saveRecord(ctx context.Context, item *upload) error {
-	if item.err = u.getQuotaRefusal(); item.err != nil {
+// recordResult stores the final result of item, and returns an error if the upload must stop.
+func (u *uploader) recordResult(item *upload, err error) error {
+	defer u.releaseRecord(item)
+	switch item.err = err; {
+	case err == nil:
+		u.uploadedCount.Add(1)
+		u.uploadedBytes.Add(int64(len(item.Data)))
 		return nil
-	}
-	if _, item.err = u.gateway.Put(ctx, item.Data); item.err == nil {
-		u.countUpload(item)
+	case errors.Is(err, client.ErrQuotaExceeded):
+		u.quotaRefusal.CompareAndSwap(nil, &err)
 		return nil
-	}
-	u.progress.advance(len(item.Data))
-	if errors.Is(item.err, client.ErrQuotaExceeded) {
-		u.quotaRefusal.CompareAndSwap(nil, new(item.err))
-		return nil
-	}
-	if !isRequestFailure(item.err) {
-		return item.err
+	case !isRequestFailure(err):
+		return err
 	}
 	// A refusal by the denylist is permanent, so a stop would keep every rerun from the later records.
-	if u.failedCount.Add(1); !errors.Is(item.err, client.ErrWithheld) && u.gatewayFailureCount.Add(1) >= maxFailureCount {
-		return fmt.Errorf("stopped early: %w", u.describeFailures(item.err))
+	if u.failedCount.Add(1); !errors.Is(err, client.ErrWithheld) && u.gatewayFailureCount.Add(1) >= maxFailureCount {
+		return fmt.Errorf("stopped early: %w", u.describeFailures(err))
 	}
 	return nil // Other close groups may still accept their records.
 }

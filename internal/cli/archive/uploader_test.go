@@ -37,7 +37,7 @@ func TestPutAtAQuotaReportsEverySavedFile(t *testing.T) {
 		handler.ServeHTTP(w, r)
 	}))
 	defer proxy.Close()
-	err := Put(t.Context(), must(client.New(proxy.URL)), f.resetConsole(), []string{"input"}, putOptions)
+	err := Put(t.Context(), must(client.New(proxy.URL, client.WithRetries(0))), f.resetConsole(), []string{"input"}, putOptions)
 	if lineCount := strings.Count(f.stdout.String(), "\n"); !errors.Is(err, client.ErrQuotaExceeded) || lineCount != acceptedCount {
 		t.Errorf("Put() = %v and printed %d lines, expected ErrQuotaExceeded and %d", err, lineCount, acceptedCount)
 	}
@@ -58,7 +58,7 @@ func TestPutContinuesAfterAnyFailureOfOneFile(t *testing.T) {
 				handler.ServeHTTP(w, r)
 			}
 		}))
-		err := Put(t.Context(), must(client.New(proxy.URL)), f.resetConsole(), []string{"input"}, putOptions)
+		err := Put(t.Context(), must(client.New(proxy.URL, client.WithRetries(0))), f.resetConsole(), []string{"input"}, putOptions)
 		proxy.Close()
 		if _, expected, _ = strings.Cut(expected, "\n"); err == nil || f.stdout.String() != expected {
 			t.Errorf("after status %d, Put() = %v and printed %q, expected an error and the other 19 files", status, err, &f.stdout)

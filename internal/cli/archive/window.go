@@ -1,11 +1,10 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fenwick-commons/fenwick/client"
@@ -18,7 +17,7 @@ const (
 	maxWindowKeyCount = 128 * maxBatchCount
 	// A window also ends once it holds maxWindowBytes of records.
 	maxWindowBytes = 32 << 20
-	// maxConcurrentWindows bounds a command's memory.
+	// maxConcurrentWindows bounds the windows that are starting requests.
 	maxConcurrentWindows = 2
 
 	// maxBatchCount is the number of keys in one request.
@@ -32,34 +31,43 @@ func getWindowKeyCount(windowIndex int) int {
 	return min(maxBatchCount<<min(windowIndex, 16), maxWindowKeyCount)
 }
 
-// requestInKeyOrder returns the result of request for each of keys. request gets distinct, ascending keys, and returns one result for each, or none for zero values.
-func requestInKeyOrder[Result any](
-	ctx context.Context, batchSlots *semaphore.Weighted, keys []client.Key, request func(context.Context, []client.Key) ([]Result, error),
-) ([]Result, error) {
+// batchStarter is like client.StartChecks. It calls report once for each of keys, possibly after it has returned, unless it returns an error.
+type batchStarter[Result any] func(ctx context.Context, keys []client.Key, report func(index int, result Result, err error)) error
+
+// requestInKeyOrder returns the result of start for each of keys, or the first error. start gets distinct, ascending keys, and holds one of batchSlots.
+// admitNext is called once every batch has started.
+func requestInKeyOrder[Result any](ctx context.Context, batchSlots *semaphore.Weighted, keys []client.Key, admitNext func(), start batchStarter[Result]) ([]Result, error) {
 	sortedKeys := slices.Compact(slices.SortedFunc(slices.Values(keys), client.Key.Compare))
 	sortedResults := make([]Result, len(sortedKeys))
-	findIndex := func(key client.Key) int {
-		index, _ := slices.BinarySearchFunc(sortedKeys, key, client.Key.Compare)
-		return index
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for batch := range slices.Chunk(sortedKeys, maxBatchCount) {
-		if batchSlots.Acquire(groupContext, 1) != nil {
-			break
-		}
-		group.Go(func() error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var requests, pendingKeys sync.WaitGroup
+	for first := 0; first < len(sortedKeys) && batchSlots.Acquire(ctx, 1) == nil; first += maxBatchCount {
+		batch := sortedKeys[first:min(first+maxBatchCount, len(sortedKeys))]
+		pendingKeys.Add(len(batch))
+		requests.Go(func() {
 			defer batchSlots.Release(1)
-			results, err := request(groupContext, batch)
-			copy(sortedResults[findIndex(batch[0]):], results)
-			return err
+			err := start(ctx, batch, func(index int, result Result, err error) {
+				if sortedResults[first+index] = result; err != nil {
+					stop(err)
+				}
+				pendingKeys.Done()
+			})
+			if err != nil {
+				stop(err)
+				pendingKeys.Add(-len(batch))
+			}
 		})
 	}
-	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
-		return nil, err
+	admitNext()
+	requests.Wait()
+	if pendingKeys.Wait(); ctx.Err() != nil {
+		return nil, context.Cause(ctx)
 	}
 	results := make([]Result, len(keys))
 	for index, key := range keys {
-		results[index] = sortedResults[findIndex(key)]
+		sortedIndex, _ := slices.BinarySearchFunc(sortedKeys, key, client.Key.Compare)
+		results[index] = sortedResults[sortedIndex]
 	}
 	return results, nil
 }

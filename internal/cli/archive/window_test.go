@@ -20,13 +20,19 @@ func TestRequestsCoverDisjointKeyRangesAndResultsKeepTheInputOrder(t *testing.T)
 	for index := range 2 * distinctCount {
 		keys = append(keys, client.ComputeKey(fmt.Append(nil, index%distinctCount)))
 	}
+	reportKeys := func(batch []client.Key, report func(int, client.Key, error)) error {
+		for index, key := range batch {
+			go report(index, key, nil)
+		}
+		return nil
+	}
 	var mutex sync.Mutex
 	var batches [][]client.Key
-	results := must(requestInKeyOrder(t.Context(), semaphore.NewWeighted(2), keys, func(_ context.Context, batch []client.Key) ([]client.Key, error) {
+	results := must(requestInKeyOrder(t.Context(), semaphore.NewWeighted(2), keys, func() {}, func(_ context.Context, batch []client.Key, report func(int, client.Key, error)) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		batches = append(batches, batch)
-		return batch, nil
+		return reportKeys(batch, report)
 	}))
 	slices.SortFunc(batches, func(a, b []client.Key) int { return a[0].Compare(b[0]) })
 	if requested := slices.Concat(batches...); len(batches) != 6 || len(requested) != distinctCount || !slices.IsSortedFunc(requested, client.Key.Compare) {
@@ -36,9 +42,9 @@ func TestRequestsCoverDisjointKeyRangesAndResultsKeepTheInputOrder(t *testing.T)
 		t.Error("the results are not parallel to keys")
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err := requestInKeyOrder(ctx, semaphore.NewWeighted(1), keys, func(_ context.Context, batch []client.Key) ([]client.Key, error) {
+	_, err := requestInKeyOrder(ctx, semaphore.NewWeighted(1), keys, func() {}, func(_ context.Context, batch []client.Key, report func(int, client.Key, error)) error {
 		cancel()
-		return batch, nil
+		return reportKeys(batch, report)
 	})
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("after a cancellation between two requests the error is %v, expected context.Canceled", err)

@@ -21,7 +21,7 @@ func TestWithheldRecordsStopNeitherPutNorRestore(t *testing.T) {
 	writeFile("denylist", strings.Join(regexp.MustCompile(`[0-9a-f]{64}`).FindAllString(checksums, withheldCount), "\n")+"\n")
 	server := httptest.NewServer(gateway.New(gateway.Config{Node: f.node, TrustsLocalUsers: true, Denylist: must(denylist.OpenFile("denylist"))}))
 	defer server.Close()
-	f.gateway = must(client.New(server.URL))
+	f.gateway = must(client.New(server.URL, client.WithRetries(0)))
 
 	err := Put(t.Context(), f.gateway, f.resetConsole(), []string{"input"}, putOptions)
 	if expectContains(t, fmt.Sprint(err), fmt.Sprintf("%d records were not saved", withheldCount)); strings.Count(f.stdout.String(), "\n") != allowedCount {

@@ -33,7 +33,7 @@ const (
 var ErrUnprovenListener = errors.New("the listener has not proved that it is the node, so it gets no token: " +
 	"it is another program, or a node that has run since before an upgrade or a change of " + datadir.AdminTokenFile)
 
-var errBusyListener = errors.New("the gateway is at its limit of requests")
+var errBusyListener = fmt.Errorf("%w: it is at its limit of requests", client.ErrBusy)
 
 // verifyListener fails unless the server of the new connection has token.
 func verifyListener(ctx context.Context, connection net.Conn, token string) error {

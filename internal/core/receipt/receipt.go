@@ -39,6 +39,9 @@ type Document struct {
 	Certificates []identity.Certificate `json:"certificates"`
 }
 
+// NoNotaryError is the Record.NotaryError that no retry ends.
+const NoNotaryError = "the network has no notary"
+
 // Record has the signatures for one record, or the Error that prevented them.
 type Record struct {
 	Key        record.Key  `json:"key"`

@@ -152,7 +152,7 @@ func (c *cluster) registerNodes(descriptions []devnet.Node, err error) ([]*node,
 	defer c.mutex.Unlock()
 	firstIndex := len(c.nodes)
 	for _, description := range descriptions {
-		gatewayClient, err := client.New(description.Gateway, client.WithToken(description.Token))
+		gatewayClient, err := client.New(description.Gateway, client.WithToken(description.Token), client.WithRetries(0))
 		if err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ func checkGateways(flag string, gateways []string) error {
 
 func (s *session) connectNodes(gateways []string) (nodes []*node, err error) {
 	for _, gateway := range gateways {
-		gatewayClient, err := client.New(gateway, client.WithToken(s.options.Token))
+		gatewayClient, err := client.New(gateway, client.WithToken(s.options.Token), client.WithRetries(0))
 		if err != nil {
 			return nil, err
 		}

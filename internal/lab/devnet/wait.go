@@ -15,7 +15,7 @@ var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true
 
 // NewClient returns a client of the node's gateway, with its token. The caller closes it.
 func (n Node) NewClient(options ...client.Option) (*client.Client, error) {
-	return client.New(n.Gateway, append(options, client.WithToken(n.Token))...)
+	return client.New(n.Gateway, append([]client.Option{client.WithRetries(0), client.WithToken(n.Token)}, options...)...)
 }
 
 // FetchStatus returns the status that the node's gateway reports.

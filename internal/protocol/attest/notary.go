@@ -78,7 +78,7 @@ func (r claimedRecord) isNotarized() bool { return len(r.Countersignatures) > 0 
 func (c *Collector) collectCountersignatures(records []claimedRecord, deadline sched.Instant) {
 	deadline = min(deadline, c.Runtime.Now().Add(notaryTimeout+time.Duration(len(records))*claimTimeout))
 	delays := sched.Backoff{First: firstRetryDelay, Max: notaryTimeout}
-	notaries, failure := c.ListNotaries(), "the network has no notary"
+	notaries, failure := c.ListNotaries(), receipt.NoNotaryError
 	for roundCount := 0; len(records) > 0 && len(notaries) > 0 && roundCount < maxNotaryRoundCount && c.Runtime.Now() < deadline; roundCount++ {
 		if roundCount > 0 {
 			sched.Sleep(c.Runtime, min(delays.NextDelay(), deadline.Sub(c.Runtime.Now())))

@@ -120,7 +120,7 @@ func (n *Node) CheckCopies(keys []record.Key) []api.CopyCheck {
 		if _, err := n.ReadRecord(key, api.AdmitAll); errors.Is(err, api.ErrNotFound) {
 			checks[index].NotFound = true
 		} else if err != nil {
-			checks[index].Error = err.Error()
+			checks[index].Error, checks[index].AwaitedMembers = err.Error(), api.ListAwaitedMembers(err)
 		} else {
 			n.mutex.Lock()
 			checks[index].Provers = make([]placement.Position, n.records[key].copyCount)

@@ -3,6 +3,7 @@ package fakenode
 import (
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -31,10 +32,16 @@ func (n *Node) CollectReceipts(keys []record.Key) receipt.Document {
 		holderKeys, signers = append(holderKeys, holderKey), append(signers, holderKey.Public())
 		document.Certificates = append(document.Certificates, identity.IssueCertificate(Authority, holderKey.Public(), placement.Position{index}))
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	for _, key := range keys {
+		if n.BeforeRead != nil {
+			if err := n.BeforeRead(key); err != nil {
+				document.Records = append(document.Records, receipt.Record{Key: key, Error: err.Error(), AwaitedMembers: api.ListAwaitedMembers(err)})
+				continue
+			}
+		}
+		n.mutex.Lock()
 		stored := n.records[key]
+		n.mutex.Unlock()
 		if !stored.isSaved {
 			document.Records = append(document.Records, receipt.Record{Key: key, Error: "too few holders have the record"})
 			continue
@@ -47,7 +54,7 @@ func (n *Node) CollectReceipts(keys []record.Key) receipt.Document {
 			})
 		}
 		if n.LacksNotary {
-			item.NotaryError = "the network has no notary"
+			item.NotaryError = receipt.NoNotaryError
 		} else {
 			const allSigners = 1<<quorum.Write - 1
 			signature := notaryKey.Sign(receipt.NewClaim(&item, signers).BuildMessage(document.Network, signedAt, allSigners))

@@ -1,11 +1,12 @@
-package archive
+package client
 
 import (
 	"context"
 	"slices"
 	"testing"
 
-	"github.com/fenwick-commons/fenwick/client"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 )
 
@@ -22,14 +23,14 @@ func TestCheckAsksForFewerKeysUntilTheGatewayAnswers(t *testing.T) {
 		{"no answer", 0, 0, 4},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			keys, requestCount := make([]client.Key, keyCount), 0
+			keys, requestCount := make([]Key, keyCount), 0
 			for index := range keys {
 				keys[index][0] = byte(index)
 			}
-			checker := copyChecker{checkKeys: func(_ context.Context, asked []client.Key) (checks []client.CopyCheck, _ error) {
+			checker := copyChecker{link: semaphore.NewWeighted(linkWeight), checkKeys: func(_ context.Context, asked []Key) (checks []CopyCheck, _ error) {
 				requestCount++
 				for _, key := range asked {
-					check := client.CopyCheck{Key: key}
+					check := CopyCheck{Key: key}
 					if len(asked) > testCase.maxCount {
 						check.Error = "timeout"
 					}
@@ -53,15 +54,15 @@ func TestCheckAsksForFewerKeysUntilTheGatewayAnswers(t *testing.T) {
 
 func TestUndecidableKeysStarveNoOther(t *testing.T) {
 	const keyCount, undecidableCount, readCount = 200, 150, 48
-	keys := make([]client.Key, keyCount)
+	keys := make([]Key, keyCount)
 	for index := range keys {
 		keys[index][0] = byte(index)
 	}
 	// The gateway reads in ascending order, and runs out of time after readCount undecidable keys.
-	checker := copyChecker{checkKeys: func(_ context.Context, asked []client.Key) (checks []client.CopyCheck, _ error) {
-		sorted := slices.SortedFunc(slices.Values(asked), client.Key.Compare)
+	checker := copyChecker{link: semaphore.NewWeighted(linkWeight), checkKeys: func(_ context.Context, asked []Key) (checks []CopyCheck, _ error) {
+		sorted := slices.SortedFunc(slices.Values(asked), Key.Compare)
 		for _, key := range asked {
-			check := client.CopyCheck{Key: key}
+			check := CopyCheck{Key: key}
 			if slices.Index(sorted, key) >= readCount && sorted[readCount-1][0] < undecidableCount {
 				check.Error = api.NotCheckedPrefix + "timeout"
 			} else if key[0] < undecidableCount {
@@ -72,7 +73,7 @@ func TestUndecidableKeysStarveNoOther(t *testing.T) {
 		return checks, nil
 	}}
 	checks, err := checker.checkCopies(t.Context(), keys)
-	if index := slices.IndexFunc(checks[undecidableCount:], func(check client.CopyCheck) bool { return check.Error != "" }); err != nil || index >= 0 {
+	if index := slices.IndexFunc(checks[undecidableCount:], func(check CopyCheck) bool { return check.Error != "" }); err != nil || index >= 0 {
 		t.Errorf("checkCopies returned %v, and no answer for the healthy key %d; expected an answer for each", err, index)
 	}
 }
