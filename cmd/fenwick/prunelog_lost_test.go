@@ -15,7 +15,7 @@ func TestFetchOfOneNodeReportsLostLog(t *testing.T) {
 		shouldFail bool
 	}{
 		{http.StatusOK, `{}`, false},
-		{http.StatusNotFound, `{}`, false},
+		{http.StatusNotFound, `{}`, true},
 		{http.StatusOK, `{"missing_count": 1}`, true},
 		{http.StatusInternalServerError, `{}`, true},
 		{http.StatusServiceUnavailable, `{}`, true},

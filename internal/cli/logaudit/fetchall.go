@@ -75,9 +75,6 @@ func (m *Mirror) checkMissingCount(position placement.Position, missingCount int
 // The list of files that Fetch uses shows neither.
 func (m *Mirror) CheckNodeLog(ctx context.Context, gateway *client.Client, position placement.Position) error {
 	listing, err := gateway.ListMemberPruneLog(ctx, client.PruneLogAddress{Member: position})
-	if statusErr, ok := errors.AsType[*client.StatusError](err); ok && statusErr.StatusCode == http.StatusNotFound {
-		return nil // An earlier version lacks this listing.
-	}
 	if err = cmp.Or(err, m.checkMissingCount(position, listing.MissingCount)); err != nil {
 		return fmt.Errorf("node %s: %w", position, err)
 	}

@@ -70,7 +70,7 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 	}
 	hasCachedReads := !state.IsDistributed && datadir.CheckDeviceReads(c.getPath()) != nil
 	return runParallel(drafts, func(node draft) error {
-		node.AllowsCachedProofs, node.HasTrustSetting = hasCachedReads, supportsTrustSetting(node.Binary)
+		node.AllowsCachedProofs, node.HasTrustSetting = hasCachedReads, true
 		if err := datadir.Create(c.getPath(node.Name), node.key, state.buildConfig(node.entry), node.Tuning); err != nil {
 			return err
 		}
@@ -107,7 +107,7 @@ func (m *manifest) buildConfig(node *entry) datadir.Config {
 			Bootstrap:      node.Bootstrap,
 			MaxConnections: node.MaxConnections,
 		},
-		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: supportsTrustSetting(node.Binary)},
+		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: true},
 		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile, AllowCachedProofs: node.AllowsCachedProofs},
 	}
 }

@@ -4,30 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 )
-
-func TestConfigOmitsTrustLocalUsersOnlyForAReleaseWithoutIt(t *testing.T) {
-	executable, _ := os.Executable()
-	content, err := os.ReadFile(executable)
-	earlierRelease, script := filepath.Join(t.TempDir(), "fenwick"), filepath.Join(t.TempDir(), "wrapper")
-	content = bytes.ReplaceAll(content, []byte(trustSettingName), bytes.ToUpper([]byte(trustSettingName)))
-	if err = errors.Join(err, os.WriteFile(earlierRelease, content, 0o600), os.WriteFile(script, []byte("#!/bin/sh\n"), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	for binary, expected := range map[string]bool{"": true, executable: true, script: true, earlierRelease: false} {
-		var node entry
-		node.Binary, node.Host, node.PeerPort, node.CapacityBytes = binary, "127.0.0.1", 7420, DefaultCapacityBytes
-		content, err := (&manifest{LocalHost: node.Host}).buildConfig(&node).Format("")
-		if actual := strings.Contains(string(content), "\ntrust_local_users"); err != nil || actual != expected {
-			t.Errorf("binary %q: trust_local_users is present: %t, expected %t; error %v", binary, actual, expected, err)
-		}
-	}
-}
 
 func TestRestartWithANewCapacityKeepsAllowCachedProofs(t *testing.T) {
 	cluster := createSleepingCluster(t)

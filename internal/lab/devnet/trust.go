@@ -2,12 +2,10 @@ package devnet
 
 import (
 	"bytes"
-	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
-	"sync"
 
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/cli/operator"
@@ -16,26 +14,11 @@ import (
 
 const trustSettingName = "trust_local_users"
 
-var (
-	trustSettingPattern = regexp.MustCompile(`(?m)^\s*` + trustSettingName + `\s*=`)
-	// trustSupportByBinary maps a path to a func() bool.
-	trustSupportByBinary sync.Map
-)
-
-// supportsTrustSetting reports whether a node that binary runs accepts gateway.trust_local_users. A release without it rejects it,
-// and lets every local user write. A script may have side effects, so it is not asked, and is taken to run a release with it.
-func supportsTrustSetting(binary string) bool {
-	isSupported, _ := trustSupportByBinary.LoadOrStore(binary, sync.OnceValue(func() bool {
-		content, _ := os.ReadFile(binary) // The empty path is this executable.
-		_, err := buildinfo.Read(bytes.NewReader(content))
-		return err != nil || bytes.Contains(content, []byte(trustSettingName))
-	}))
-	return isSupported.(func() bool)() //nolint:errcheck // The map has no other type.
-}
+var trustSettingPattern = regexp.MustCompile(`(?m)^\s*` + trustSettingName + `\s*=`)
 
 // addTrustSetting lets every local user write to a node that an earlier release has configured without the setting.
 func (c *Cluster) addTrustSetting(node *entry) error {
-	if node.HasTrustSetting || !supportsTrustSetting(node.Binary) {
+	if node.HasTrustSetting {
 		return nil
 	}
 	path := c.getPath(node.Name, datadir.ConfigFile)
@@ -57,19 +40,10 @@ func (c *Cluster) addTrustSetting(node *entry) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// newAdminClient returns a client with the administration token of the node name, which may be of a release that gives no proof of it.
-// The node's process must run, and so has its gateway's port.
+// newAdminClient returns a client with the administration token of the node name, which must be running.
 func (c *Cluster) newAdminClient(name string) (*client.Client, error) {
 	if _, state := c.inspectProcess(name); state != ProcessRunning {
 		return nil, fmt.Errorf("%s is %s, expected a running node", name, state)
 	}
-	gatewayURL, err := operator.ReadGatewayURL(c.getPath(name))
-	if err != nil {
-		return nil, err
-	}
-	token, err := datadir.ReadAdminToken(c.getPath(name))
-	if err != nil {
-		return nil, err
-	}
-	return client.New(gatewayURL.String(), client.WithToken(token))
+	return operator.NewAdminClient(c.getPath(name))
 }

@@ -316,8 +316,7 @@ func (r *challengedRecord) updateResult(isGroupCurrent bool) {
 	if result.Saved = r.receipts.IsSaved(); result.Saved {
 		result.AwaitedMembers = nil
 	}
-	// A member proves its copy without a receipt only during a change of the group: its take-over is unconfirmed or, before the
-	// release that reports a mismatch there, its view has changed during the read.
+	// A member proves its copy without a receipt only during a change of the group, while its take-over is unconfirmed.
 	lacksOnlyReceipts := !result.Saved && r.receipts.IsQuorum(len(result.Provers))
 	r.needsChallenge = isDisputed || lacksOnlyReceipts || len(result.Provers) < quorum.GroupSize && !isGroupCurrent
 	switch {

@@ -11,7 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
-// Holders give such proofs if their take-over is unconfirmed or, in the release aa26e3ce, if their view changes during the read.
+// Holders give such proofs if their take-over is unconfirmed.
 func TestCheckRepeatsProofsWithoutReceipts(t *testing.T) {
 	for duration, expectedError := range map[time.Duration]string{time.Second: "", time.Hour: textViewMismatch} {
 		n := startTestNetwork(t, 1, quorum.GroupSize+1, 1)

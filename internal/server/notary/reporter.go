@@ -19,7 +19,7 @@ const (
 	flushTimeout = time.Second
 	// maxCollectorCount is the number of collectors that one report tries in turn.
 	maxCollectorCount = 3
-	// maxHoldAttemptCount bounds the requests for one head to members that never hold it, such as those of an earlier release.
+	// maxHoldAttemptCount bounds the requests for one head to members that never hold it.
 	maxHoldAttemptCount = 3
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
-// AddEviction records that the member with certificate was evicted, as two absent entries. A single one states no cause.
-// Notaries of aa26e3ce never repeat an absent entry, and its verifiers accept one.
+// AddEviction records that the member with certificate was evicted, as two absent entries. A single one states no cause,
+// as in every log that aa26e3ce has written.
 func (e *Encoder) AddEviction(certificate identity.Certificate) {
 	e.AddMember(certificate, StateAbsent)
 	e.AddMember(certificate, StateAbsent)
