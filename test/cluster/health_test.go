@@ -266,6 +266,6 @@ func TestBlockedLeaveIsExplained(t *testing.T) {
 	cluster.runDevnet("kill", nodes[1].Name, nodes[2].Name)
 	runCommand(t, "leave", "--data-dir", nodes[0].DataDirectory, "--no-wait")
 	waitForStatus(t, nodes[0], "Leaving ", "waiting", "not pruned because")
-	waitForNetworkStatus(t, nodes[3], "pruning blocked (1)", "cells lack proofs from", "the oldest for")
+	waitForNetworkStatus(t, nodes[3], "pruning blocked (1)", "proofs from", "the oldest for")
 	b.waitForDashboard("blocked", nodes[0], "ok", "Leaving", "Pruning is blocked", "not responding")
 }

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -47,7 +46,7 @@ func formatPositions(positions []placement.Position) string {
 	for index, position := range positions {
 		texts[index] = fmt.Sprintf("%.12s", position)
 	}
-	return cmp.Or(strings.Join(truncateList(texts), ", "), "no member")
+	return strings.Join(truncateList(texts), ", ")
 }
 
 func formatHealth(verdict api.Health) string {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/server/health"
@@ -35,7 +36,7 @@ func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
 		for _, code := range slices.Compact(slices.Sorted(slices.Values(node.Problems))) {
 			line := fmt.Sprintf("%.12s  %s, %s", node.Position, escapeText(string(node.State)), formatVersion(node.Version))
 			if code == health.CodePruningBlocked {
-				line += fmt.Sprintf("; %d cells lack proofs from %s", node.BlockedCellCount, formatPositions(node.BlockedBy))
+				line += describeBlockedNode(node)
 			}
 			linesByCode[code] = append(linesByCode[code], line)
 		}
@@ -44,6 +45,20 @@ func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
 		table.addLines(fmt.Sprintf("%s (%d)", escapeText(strings.ReplaceAll(string(code), "_", " ")), len(linesByCode[code])), truncateList(linesByCode[code]))
 	}
 	return table.Flush()
+}
+
+// describeBlockedNode returns a clause for the cells of node that members block, and one for the others.
+func describeBlockedNode(node api.NodeSummary) (text string) {
+	otherCount := node.BlockedCellCount
+	if len(node.BlockedBy) > 0 {
+		otherCount = node.UnattributedCellCount
+		text = fmt.Sprintf("; %s proofs from %s", english.Plural(node.BlockedCellCount-otherCount, "cell lacks", "cells lack"), formatPositions(node.BlockedBy))
+	}
+	if otherCount > 0 {
+		reason := cmp.Or(escapeText(node.UnattributedReason), "see that node's status")
+		text += fmt.Sprintf("; %s blocked: %s", english.Plural(otherCount, "cell is", "cells are"), reason)
+	}
+	return text
 }
 
 func formatVersion(version string) string { return cmp.Or(escapeText(version), "unknown version") }

@@ -132,4 +132,7 @@ type NodeSummary struct {
 	BlockedCellCount int           `json:"blocked_cell_count,omitempty"`
 	// BlockedBy has some of the members without whose proofs those cells cannot be pruned.
 	BlockedBy []placement.Position `json:"blocked_by,omitempty"`
+	// UnattributedCellCount is the part of those cells that names no member, and UnattributedReason the most frequent cause there.
+	UnattributedCellCount int    `json:"unattributed_cell_count,omitempty"`
+	UnattributedReason    string `json:"unattributed_reason,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -51,6 +52,17 @@ type ReportExtension struct {
 	// FilesystemID is that of vfs.ReadFilesystemID, and FilesystemFreeBytes the free space there.
 	FilesystemID        uint64
 	FilesystemFreeBytes int64
+	// UnattributedCellCount is the part of Report.BlockedCellCount that names no member, and UnattributedReason the most frequent cause there.
+	UnattributedCellCount int
+	UnattributedReason    string
+}
+
+// DecodeExtension returns the zero value if Extension is empty or malformed.
+func (r *Report) DecodeExtension() (extension ReportExtension) {
+	if len(r.Extension) == 0 || codec.Decode(r.Extension, &extension) != nil {
+		return ReportExtension{}
+	}
+	return extension
 }
 
 // Survey asks for the reports of the members with positions from First to Last, within Timeout.

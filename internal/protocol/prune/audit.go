@@ -159,7 +159,7 @@ func (s *Service) proveAndDelete(current *audit) auditResult {
 			if !errors.Is(err, errStopping) {
 				s.Logger.Error("cannot commit an audit", "error", err)
 			}
-			return auditResult{reason: err.Error(), isGroupFailed: true, hasWastedReads: true}
+			return auditResult{reason: fmt.Sprintf("cannot commit the deletion: %v", err), isGroupFailed: true, hasWastedReads: true}
 		}
 	}
 	if result.deletedCount == len(keys) {

@@ -1,7 +1,9 @@
 package health
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -29,6 +31,27 @@ func HasTransientCause(cell api.BlockedCell) bool {
 func HasBlockedCell(cells []api.BlockedCell) bool {
 	return slices.ContainsFunc(cells, func(cell api.BlockedCell) bool { return !cell.IsWaiting })
 }
+
+// maxReasonLength bounds the reason in a report, in characters.
+const maxReasonLength = 120
+
+// SummarizeUnattributedCells counts those of cells that no member blocks, and returns their most frequent reason.
+// Any member can read that, so it lacks the text of an error, which may have local paths.
+func SummarizeUnattributedCells(cells []api.BlockedCell) (cellCount int, reason string) {
+	countByReason := map[string]int{}
+	for _, cell := range cells {
+		if len(cell.Members) > 0 {
+			continue
+		}
+		current, _, _ := strings.Cut(cell.Reason, ": ")
+		if cellCount, countByReason[current] = cellCount+1, countByReason[current]+1; countByReason[current] > countByReason[reason] {
+			reason = current
+		}
+	}
+	return cellCount, limitReason(reason)
+}
+
+func limitReason(reason string) string { return fmt.Sprintf("%.*s", maxReasonLength, reason) }
 
 // IsAllSurplusBlocked reports whether the latest attempt has failed for every surplus record of status.
 func IsAllSurplusBlocked(status *api.Status) bool {

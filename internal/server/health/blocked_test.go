@@ -49,3 +49,14 @@ func TestOrdinaryJoinDoesNotBlockPruning(t *testing.T) {
 		}
 	}
 }
+
+func TestUnattributedCellsReportTheirMainReasonWithoutPaths(t *testing.T) {
+	attributed := api.BlockedCell{Reason: "too few proofs", Members: make([]api.BlockingMember, 2)}
+	cells := []api.BlockedCell{
+		attributed, attributed, attributed, {Reason: "local copies are damaged"},
+		{Reason: "cannot write the prune log: open /home/a/1.log"}, {Reason: "cannot write the prune log: open /home/a/2.log"},
+	}
+	if count, reason := SummarizeUnattributedCells(cells); count != 3 || reason != "cannot write the prune log" {
+		t.Errorf("SummarizeUnattributedCells = %d, %q, expected 3 and the prune log without its path", count, reason)
+	}
+}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
@@ -22,8 +21,8 @@ func DivideSharedSpace(reports []wire.Report) (notice string) {
 	filesystems := map[uint64]sharedFilesystem{}
 	getUnusedBytes := func(report *wire.Report) float64 { return float64(max(report.CapacityBytes-report.UsedBytes, 0)) }
 	for index := range reports {
-		var extension wire.ReportExtension
-		if report := &reports[index]; len(report.Extension) > 0 && codec.Decode(report.Extension, &extension) == nil && extension.FilesystemID != 0 {
+		report := &reports[index]
+		if extension := report.DecodeExtension(); extension.FilesystemID != 0 {
 			shared, freeBytes := filesystems[extension.FilesystemID], float64(max(extension.FilesystemFreeBytes, 0))
 			if len(shared.reports) > 0 { // An earlier measurement lacks what the others have written since.
 				freeBytes = min(freeBytes, shared.freeBytes)

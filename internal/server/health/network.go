@@ -40,6 +40,8 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 			Position: report.Position, State: member.GetState(), Version: report.Version, Health: report.Health,
 			Problems: slices.DeleteFunc(slices.Clone(report.Problems), isAboutOthers), BlockedCellCount: report.BlockedCellCount, BlockedBy: report.BlockedBy,
 		}
+		extension := report.DecodeExtension()
+		summary.UnattributedCellCount, summary.UnattributedReason = extension.UnattributedCellCount, limitReason(extension.UnattributedReason)
 		if report.Health == "" {
 			status.UnreachableCount++
 			summary.Health, summary.Problems = api.HealthCritical, []api.ProblemCode{CodeUnreachable}

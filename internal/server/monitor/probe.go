@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -150,8 +151,10 @@ func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
 	}
 	report.UploadedBytes = status.UploadedBytes
-	if extension := s.reportExtension.Load(); extension != nil {
-		report.Extension = codec.Encode(extension)
+	extension := *cmp.Or(s.reportExtension.Load(), &wire.ReportExtension{})
+	extension.UnattributedCellCount, extension.UnattributedReason = health.SummarizeUnattributedCells(status.BlockedCells)
+	if extension != (wire.ReportExtension{}) {
+		report.Extension = codec.Encode(&extension)
 	}
 	_, report.HeldBytes = s.countRecords(snapshot.Held)
 	report.Problems = listProblemCodes(status.Problems)

@@ -506,6 +506,8 @@ paths:
                         problems: {type: array, items: {type: string}}
                         blocked_cell_count: *count
                         blocked_by: {type: array, items: *hex}
+                        unattributed_cell_count: {type: integer, description: The blocked cells that name no member.}
+                        unattributed_reason: {type: string, description: Their most frequent cause.}
   /v1/dashboard:
     get:
       operationId: getDashboardData
