@@ -66,7 +66,7 @@ func init() {
 			{"server/node/loss.go", "len(losses) == 0", "true"},
 		}},
 		{"unread tombstones take effect later", detectByTest("storage/store", "TestUnreadableTombstonesDestroyNoLiveCopy"), []edit{
-			{"storage/store/recover.go", "err := s.account.RetryToReclaim(s.rewriteLog)", "err := error(nil)"},
+			{"storage/store/logrecovery.go", "err := s.account.RetryToReclaim(s.rewriteLog)", "err := error(nil)"},
 		}},
 		{"unreadable duplicate is discarded", detectByTest("storage/store", "TestUnreadableDuplicateIsKept"), []edit{
 			{"storage/store/duplicates.go", "l.indexCopy(preferred); mayDiscard", "l.indexCopy(preferred); mayDiscard || true"},
@@ -78,7 +78,7 @@ func init() {
 			{"storage/store/read.go", "s.setDamaged(entry, false)", ""},
 		}},
 		{"scrub trusts the checksum", detectByTest("storage/store", "TestVerifyBatchFindsWrongHashBehindValidChecksum"), []edit{
-			{"storage/store/read.go", "level >= checkHash &&", "false &&"},
+			{"storage/store/readcopy.go", "level >= checkHash &&", "false &&"},
 		}},
 		{"prover ignores an invalid proof", detectByTest("testing/sim", "TestInvalidProofFindsCopyWithWrongHash/prover"), []edit{
 			{"protocol/prune/prover.go", "current.VerifyHashes", "false"},

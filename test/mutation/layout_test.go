@@ -6,7 +6,7 @@ func init() {
 			{"storage/store/reclaim.go", "vfs.RoundUp(int64(dead[len(dead)-1].start))", "vfs.RoundDown(int64(dead[len(dead)-1].start))"},
 		}},
 		{"the footer cache outlives a new footer", detectByTest("storage/store", "TestNewFooterRemovesTheFooterCache"), []edit{
-			{"storage/store/recover.go", "l.removeFooterCache()", "error(nil)"},
+			{"storage/store/loader.go", "l.removeFooterCache()", "error(nil)"},
 		}},
 	})
 }

@@ -39,7 +39,7 @@ func init() {
 		{"a brief lack of space drops footers", byStore("TestStateCannotTakeTheReserveOfCompactions"), []edit{{"storage/store/reclaimstall.go", ">= removalSpaceTimeout", ">= 0"}}},
 		{"one request drops every footer", byStore("TestRequestForFooterDropsLeavesSomeForTheNext"), []edit{{"storage/store/footerdrop.go", "totalBytes/2", "totalBytes"}}},
 		{"footers are dropped without a limit", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/footerdrop.go", " || now < s.footerDrops.dueAt", ""}}},
-		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/recover.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
+		{"dropped footers return into the reserve", byStore("TestDroppedFootersReturnOnlyWithSpace"), []edit{{"storage/store/loader.go", "l.hasRoomForFooter(len(content.entries))", "true"}}},
 		{"a full log drops no footer", byStore("TestFullLogRequestsFurtherFooterDrops"), []edit{{space, "if !r.isLogFull {", "if true {"}}},
 		{"damage without a footer is a loss", byStore("TestDamageAfterAFooterDropIsNoLoss"), []edit{
 			{"storage/store/damagedentries.go", "if !isIdentified {", "if !isIdentified || true {"},
@@ -51,7 +51,7 @@ func init() {
 	})
 	registerMutations("stop", []mutation{
 		{"a stop waits for the queued puts", byStore("TestStopFailsTheQueuedPuts"), []edit{{"storage/store/lane.go", "s.checkRunning()", "s.checkWritable()"}}},
-		{"a stop logs no stamps", byStore("TestRestartAfterHolesVerifiesNoSegment"), []edit{{"storage/store/stop.go", "s.flushStamps()", ""}}},
+		{"a stop logs no stamps", byStore("TestRestartAfterHolesVerifiesNoSegment"), []edit{{"storage/store/store.go", "s.flushStamps()\n\treturn", "return"}}},
 		{"the stamps of holes wait for another write", byStore("TestRestartAfterHolesVerifiesNoSegment"), []edit{{"storage/store/reclaim.go", "s.catalogSignal.Notify()", ""}}},
 		{"deletions follow the seal", byPruner("TestNoDeletionFollowsEndDeletions"), []edit{{commit, "Add(1); s.isStopping.Load()", "Add(1); false"}}},
 		{"a stop ends at its first check", detectByTest("server/daemon", "TestStopWaitsForASlowDiskButNotForAHungOne"), []edit{

@@ -10,10 +10,10 @@ func init() {
 			{"storage/store/gaps.go", "logLostGap", "logTombstone"},
 		}},
 		{"lost data is freed", detectByTest("storage/store", "TestSparseCopyYieldsNoTombstone"), []edit{
-			{"storage/store/recover.go", "content.dead.subtract(loaded.gaps.lost)", "content.dead"},
+			{"storage/store/loader.go", "content.dead.subtract(loaded.gaps.lost)", "content.dead"},
 		}},
 		{"lost tail is truncated", detectByTest("storage/store", propertyTest), []edit{
-			{"storage/store/gaps.go", "len(lost) > 0 &&", "false &&"},
+			{"storage/store/loader.go", "len(lost) > 0 &&", "false &&"},
 		}},
 		{"gaps are torn without a catalog", detectByTest("storage/store", propertyTest), []edit{
 			{"storage/store/gaps.go", "; !hasKnownLoss {", "; true {"},
@@ -22,7 +22,7 @@ func init() {
 			{"storage/store/recover.go", "log.checkEpochs(s.epochs)", ""},
 		}},
 		{"superseded log is not replaced", detectByTest("storage/store", "TestRestoredLogRemovesNoCopyBehindADuplicateReceipt"), []edit{
-			{"storage/store/recover.go", "log.hasReadError || log.isSuperseded", "log.hasReadError"},
+			{"storage/store/logrecovery.go", "log.hasReadError || log.isSuperseded", "log.hasReadError"},
 		}},
 		{"stamp ignores the change time", detectByTest("storage/store", "TestFilledHolesUnderAnOlderLogAreNoCopies"), []edit{
 			{"platform/vfs/vfs.go", "uint64(i.ChangeTime)", "0"},
@@ -37,7 +37,7 @@ func init() {
 			{"storage/store/lane.go", "l.recordEnd()", ""},
 		}},
 		{"a copied segment is not synced", detectByTest("storage/store", "TestStartSyncsACopiedSegment"), []edit{
-			{"storage/store/recover.go", "(!isSealed || !isKnownFile)", "(!isSealed || !isKnownFile && false)"},
+			{"storage/store/loader.go", "(!isSealed || !isKnownFile)", "(!isSealed || !isKnownFile && false)"},
 		}},
 		{"end of an upload is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
 			{"storage/store/lane.go", "err = l.store.syncEnds()", ""},

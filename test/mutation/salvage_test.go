@@ -27,19 +27,19 @@ func init() {
 			{"storage/store/reclaim.go", "s.salvageSegments()", "sched.Forever"},
 		}},
 		{"torn tail of version 1 is lost data", detectByTest("storage/store", "TestTornTailOfVersion1IsFreed/torn entry"), []edit{
-			{"storage/store/gaps.go", "l.logContent.isUncataloged &&", "false &&"},
+			{"storage/store/loader.go", "l.logContent.isUncataloged &&", "false &&"},
 		}},
 		{"damaged tail of version 1 is torn", detectByTest("storage/store", "TestTornTailOfVersion1IsFreed/damaged entry"), []edit{
-			{"storage/store/gaps.go", " && !loaded.cataloged.isListed", ""},
+			{"storage/store/loader.go", " && !loaded.cataloged.isListed", ""},
 		}},
 		{"incomplete copy gets a footer", detectByTest("storage/store", "TestResumedCopyOfATruncatedSegmentIsComplete"), []edit{
-			{"storage/store/recover.go", " || len(loaded.truncated.gaps.lost) > 0", ""},
+			{"storage/store/loader.go", " || len(loaded.truncated.gaps.lost) > 0", ""},
 		}},
 		{"checkpoint drops the tombstones of a truncated tail", detectByTest("storage/store", "TestCheckpointKeepsTombstonesBeyondTheEndOfAFile"), []edit{
 			{"storage/store/tombstones.go", ".add(owner.truncated.tombstones...)", ""},
 		}},
 		{"footer of a file that was put back is trusted", detectByTest("storage/store", "TestFileThatIsPutBackListsNoRemovedRecord"), []edit{
-			{"storage/store/format.go", " || c.isComplete && !c.catalog[owner].isListed", ""},
+			{"storage/store/logformat.go", " || c.isComplete && !c.catalog[owner].isListed", ""},
 		}},
 	})
 }

@@ -31,10 +31,10 @@ func init() {
 			{"server/node/coverage.go", "errors.Is(err, api.ErrNotFound)", "errors.Is(err, api.ErrNotFound) || true"},
 		}},
 		{"segment that does not open is no loss", detectByTest("storage/store", "TestSegmentThatDoesNotOpenIsUnreadable"), []edit{
-			{"storage/store/unopened.go", `l.addLoss(loaded.name + " cannot be opened: " + cause.Error())`, ""},
+			{"storage/store/loader.go", `l.addLoss(loaded.name + " cannot be opened: " + cause.Error())`, ""},
 		}},
 		{"unreadable footer may hold entries", detectByTest("storage/store", "TestUnreadableFooterCostsOnlyAScan"), []edit{
-			{"storage/store/recover.go", "!isSealed && cataloged.isSealed", "false && cataloged.isSealed"},
+			{"storage/store/loader.go", "!isSealed && cataloged.isSealed", "false && cataloged.isSealed"},
 		}},
 		{"damaged byte in the log is not corrected", detectByTest("storage/store", "TestDamagedByteInTombstoneLogIsNoLoss"), []edit{
 			{"storage/store/correction.go", "maxCorrectionCount = 256", "maxCorrectionCount = 0"},
@@ -46,7 +46,7 @@ func init() {
 			{"peer/rpc/local.go", "!usage.reserve(len(request.Body))", "false"},
 		}},
 		{"footer is trusted over holes", detectByTest("storage/store", "TestSparseCopyYieldsNoTombstone"), []edit{
-			{"storage/store/recover.go", "content.hasUnexplainedHoles(info)", "false"},
+			{"storage/store/loader.go", "content.hasUnexplainedHoles(info)", "false"},
 		}},
 		{"no verification of a large copy", detectByTest("storage/store", "TestLargeCopiedStoreCountsOnlyVerifiedRecords"), []edit{
 			{"storage/store/store.go", "s.tasks.Go(s.runVerifier)", ""},
@@ -55,7 +55,7 @@ func init() {
 			{"storage/store/disk.go", "d.account.RetryToReclaim(func() error { return file.Truncate(size) })", "file.Truncate(size)"},
 		}},
 		{"cataloged end cuts off a file that was put back", detectByTest("storage/store", "TestSegmentThatIsPutBackKeepsItsRecords"), []edit{
-			{"storage/store/recover.go", " && l.parser.isEndOfEntries(cataloged.dataEnd)", ""},
+			{"storage/store/loader.go", " && l.parser.isEndOfEntries(cataloged.dataEnd)", ""},
 		}},
 		{"gateway waits for its hung disk", detectByTest("testing/sim", "TestGatewayWithHungDiskReadsFromTheGroup"), []edit{
 			{"protocol/replica/localread.go", "results.Pop(localReadTimeout)", "results.Pop(sched.Forever)"},

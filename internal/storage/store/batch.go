@@ -21,12 +21,6 @@ const (
 	maxUnstreamedBytes    = 64 << 20
 )
 
-type batchItem struct {
-	location
-	keyIndex uint32
-	owner    *segment
-}
-
 // span is the items that one read covers.
 type span struct {
 	extent

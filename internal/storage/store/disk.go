@@ -61,21 +61,6 @@ func (d *disk) read(file vfs.File, buffer []byte, offset uint32) error {
 	return err
 }
 
-// readExtent returns the bytes of target within buffer, which has room for level.getReadExtent(target) and is aligned for a device read.
-func (d *disk) readExtent(file vfs.File, buffer []byte, target extent, level checkLevel) ([]byte, error) {
-	blocks := level.getReadExtent(target)
-	content := buffer[target.start-blocks.start:][:target.getLength()]
-	if level < checkDevice {
-		return content, d.read(file, content, target.start)
-	}
-	count, err := file.ReadUncached(buffer[:blocks.getLength()], int64(blocks.start))
-	if count < int(target.end-blocks.start) { // Otherwise the file may end within the last block.
-		return content, err
-	}
-	d.readBytes.Add(target.getLength())
-	return content, nil
-}
-
 func (d *disk) write(file vfs.File, content []byte, offset int64) error {
 	return d.modify(func() error {
 		count, err := file.WriteAt(content, offset)
@@ -130,4 +115,30 @@ func (d *disk) remove(name string) error {
 		}
 		return nil
 	})
+}
+
+func createEmptyFile(fs vfs.FS, name string) error {
+	file, err := fs.Create(name)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// isFileFault reports whether err, from opening a listed file, concerns that file and may last, as with a damaged inode.
+func isFileFault(err error) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && !diskhealth.IsResourceShortage(err)
+}
+
+// openExisting returns the open file name with its description.
+func (d *disk) openExisting(name string) (vfs.File, vfs.FileInfo, error) {
+	file, err := vfs.RetryLookup(d.fs.Open, name)
+	if err != nil {
+		return nil, vfs.FileInfo{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, vfs.FileInfo{}, errors.Join(err, file.Close())
+	}
+	return file, info, nil
 }

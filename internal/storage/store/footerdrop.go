@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
@@ -119,11 +118,4 @@ func (s *Store) dropFooter(target *segment) error {
 	target.punched, target.punchedBytes = punched, punched.getLength()
 	s.setCharge(target, info.AllocatedBytes)
 	return nil
-}
-
-// hasRoomForFooter reports whether a footer of entryCount items fits outside the reserves.
-func (s *Store) hasRoomForFooter(entryCount int) bool {
-	footerBytes := computeSealedBytes(0, int64(entryCount))
-	freeBytes, err := s.disk.fs.GetFreeBytes()
-	return footerBytes <= s.account.GetAvailableBytes(quota.PriorityRepair) && (err != nil || footerBytes <= freeBytes)
 }

@@ -25,32 +25,6 @@ const (
 	largeRecordSize = 64 << 10
 )
 
-// location is the position of one copy of a record.
-type location struct {
-	segment      segmentID
-	offset       uint32
-	sizeAndFlags uint32
-}
-
-func (l location) getSize() uint32    { return l.sizeAndFlags &^ (damagedFlag | unverifiedFlag) }
-func (l location) isUnverified() bool { return l.sizeAndFlags&unverifiedFlag != 0 }
-func (l location) isDamaged() bool    { return l.sizeAndFlags&damagedFlag != 0 }
-func (l location) isLarge() bool      { return l.getSize() >= largeRecordSize }
-
-// getExtent returns the bytes of the entry, header included.
-func (l location) getExtent() extent {
-	return extent{l.offset, l.offset + entryHeaderSize + l.getSize()}
-}
-
-// getDiskOrder returns a value that identifies the copy, and ascends by segment and then by offset.
-func (l location) getDiskOrder() uint64 { return uint64(l.segment)<<32 | uint64(l.offset) }
-
-// indexEntry takes 44 bytes and holds no pointer, so the garbage collector does not scan pages.
-type indexEntry struct {
-	key record.Key
-	location
-}
-
 func sortByKey(entries []indexEntry) {
 	slices.SortFunc(entries, func(a, b indexEntry) int {
 		if order := cmp.Compare(getPrefix(&a.key), getPrefix(&b.key)); order != 0 {
@@ -58,10 +32,6 @@ func sortByKey(entries []indexEntry) {
 		}
 		return a.key.Compare(b.key)
 	})
-}
-
-func sortByOffset(entries []indexEntry) {
-	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
 }
 
 type page struct {
@@ -208,13 +178,6 @@ func (x *index) rebalance(pageIndex int) {
 		target.firstPrefix, target.count, target.bytes = getPrefix(&remaining[0].key), uint32(count), uint32(sumSizes(remaining[:count]))
 		remaining = remaining[count:]
 	}
-}
-
-func sumSizes(entries []indexEntry) (bytes int64) {
-	for slot := range entries {
-		bytes += int64(entries[slot].getSize())
-	}
-	return bytes
 }
 
 // visitRange calls visit for the entries of the valid range bounds in ascending order, until it returns false.

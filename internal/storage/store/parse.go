@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -156,4 +157,32 @@ func skipToHeaderCandidate(window []byte) (offset uint32) {
 		offset++
 	}
 	return offset
+}
+
+// overlapsAny returns a function that reports whether an entry overlaps extents.
+func overlapsAny(extents extentSet) func(indexEntry) bool {
+	return func(entry indexEntry) bool { return extents.overlaps(entry.getExtent()) }
+}
+
+// findTrailer returns the part of tail, which ends the file, that never held an entry: a footer, or only zeros after catalogedEnd.
+func (p *segmentParser) findTrailer(tail extent, catalogedEnd uint32) extentSet {
+	if dataEnd, isSealed := p.findFooter(tail.end); isSealed {
+		return extentSet{}.append(extent{max(dataEnd, tail.start), tail.end})
+	}
+	if tail.start < catalogedEnd || p.mayHoldData(tail) {
+		return nil
+	}
+	return extentSet{tail}
+}
+
+// mayHoldData reports whether span has a byte that is unreadable or not zero.
+func (p *segmentParser) mayHoldData(span extent) bool {
+	for span.getLength() > 0 {
+		content := p.read(extent{span.start, span.start + uint32(min(span.getLength(), bufferSize))})
+		if p.hasReadError || bytes.Count(content, []byte{0}) < len(content) {
+			return true
+		}
+		span.start += uint32(len(content))
+	}
+	return false
 }

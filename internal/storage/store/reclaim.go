@@ -19,20 +19,6 @@ const (
 	maxRetryDelay = 30 * time.Second
 )
 
-// runTask calls pass, which returns how long it can wait, on every notification until the store closes or fails.
-func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error)) {
-	backoff := sched.Backoff{First: minRetryDelay, Max: maxRetryDelay}
-	for s.checkWritable() == nil {
-		timeout, err := pass()
-		if err != nil {
-			timeout = min(timeout, backoff.NextDelay())
-		} else {
-			backoff.Reset()
-		}
-		signal.Wait(timeout)
-	}
-}
-
 // runReclaimer returns dead space to the filesystem by unlinks and holes, which need no free space.
 func (s *Store) runReclaimer() {
 	s.runTask(s.reclaimSignal, func() (time.Duration, error) {
@@ -151,12 +137,6 @@ func (s *Store) truncateDeadTail(target *segment) error {
 	s.setCharge(target, min(target.chargedBytes, size))
 	s.mutex.Unlock()
 	return s.disk.modify(s.disk.fs.SyncFreedSpace)
-}
-
-// setCharge updates the quota account to the space that g now takes. The caller holds the mutex.
-func (s *Store) setCharge(g *segment, chargedBytes int64) {
-	s.account.Release(g.chargedBytes - chargedBytes)
-	g.chargedBytes = chargedBytes
 }
 
 func (s *Store) punchHoles(target *segment) error {

@@ -15,11 +15,6 @@ const (
 	transientErrorTimeout = time.Hour
 )
 
-// setUnreadable replaces g.unreadable, which no rewrite moves. The caller holds the mutex.
-func (g *segment) setUnreadable(gaps extentSet) {
-	g.unreadable, g.pinnedCount = gaps, g.pinnedCount+int64(len(gaps)-len(g.unreadable))
-}
-
 // runReloader reads the data that Open could not read, until none is left.
 func (s *Store) runReloader() {
 	s.mutex.RLock()

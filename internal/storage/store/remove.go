@@ -93,11 +93,3 @@ func (s *Store) EndRemovals() {
 	s.removalsEndedAt = now
 	s.rewriteSignal.Notify()
 }
-
-// discardCopy queues the tombstone of a copy that is not indexed. The caller holds the mutex.
-// The next Commit writes it at the latest, so the copy cannot outlive a committed removal of its key.
-func (s *Store) discardCopy(discarded location) {
-	s.queuedTombstones = append(s.queuedTombstones, discarded)
-	s.getSegment(discarded.segment).pendingDeadBytes += discarded.getExtent().getLength()
-	s.reclaimSignal.Notify()
-}

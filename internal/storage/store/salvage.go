@@ -39,11 +39,6 @@ type salvageState struct {
 	backoff sched.Backoff
 }
 
-// hasUnsalvagedData reports whether g has restored entries, or lost data that no salvage has covered. The caller holds the mutex.
-func (g *segment) hasUnsalvagedData() bool {
-	return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 && !g.salvage.isComplete || g.salvage.isRestored
-}
-
 // checkLostData returns an error unless the lost data of source, and the file after its dataEnd, still have no intact entry. The operator may have
 // restored the file since Open, and only the next Open indexes such entries.
 func (s *Store) checkLostData(source *segment) (err error) {
@@ -129,35 +124,6 @@ func (s *Store) findMissingData() []string {
 
 // ListMissingData returns the elements of ListLosses that only a restored file can undo. The caller must not modify them.
 func (s *Store) ListMissingData() []string { return s.missingData }
-
-// needsSalvage reports whether the lost gaps of g keep its file from being unlinked or compacted. Until then they stay
-// in the segment, where a resumed copy can complete them. The caller holds the mutex.
-func (s *Store) needsSalvage(g *segment) bool {
-	return g.hasUnsalvagedData() && len(g.unreadable) == 0 &&
-		(g.dead.bytes+g.gaps.lost.getLength() == int64(g.dataEnd) || s.isPunchUnsupported && s.getExcessWaste(g) > 0)
-}
-
-// salvageSegments salvages the segments that need it, and returns the time until the next retry.
-func (s *Store) salvageSegments() time.Duration {
-	var due []*segment
-	s.mutex.RLock()
-	for _, current := range s.segments {
-		if s.needsSalvage(current) {
-			due = append(due, current)
-		}
-	}
-	s.mutex.RUnlock()
-	timeout := sched.Forever
-	for _, current := range due {
-		if s.runtime.Now() >= current.salvage.retryAt {
-			s.salvageSegment(current)
-		}
-		if !current.salvage.isComplete {
-			timeout = min(timeout, max(0, current.salvage.retryAt.Sub(s.runtime.Now())))
-		}
-	}
-	return timeout
-}
 
 // salvageSegment adds the lost gaps of source to its dead space or, after a read error or without room, schedules a retry.
 func (s *Store) salvageSegment(source *segment) {

@@ -16,9 +16,6 @@ const (
 	edgeBytes    = 2 * vfs.BlockSize
 )
 
-// segmentID identifies a segment in memory. It is never reused within a process.
-type segmentID uint32
-
 type segmentState uint8
 
 const (
@@ -101,41 +98,6 @@ type segment struct {
 	firstHoleAt sched.Instant
 }
 
-// deadSpace is a segment's dead extents with the values derived from them. It is immutable.
-type deadSpace struct {
-	extents extentSet
-	bytes   int64
-	// holes is the blocks, of data and of the footer, that hold nothing live.
-	holes     extentSet
-	holeBytes int64
-	// remainderBytes is the dead data that shares a block with something else.
-	remainderBytes int64
-	// isTailPending reports that the last, partial block of data held nothing live, but could still be appended to.
-	isTailPending bool
-}
-
-func computeDeadSpace(extents extentSet, dataEnd uint32, footerSpans []extent, isAppending bool) deadSpace {
-	dead := deadSpace{extents: extents, bytes: extents.getLength()}
-	for _, current := range extents {
-		dead.holes = dead.holes.append(current.getWholeBlocks())
-	}
-	dead.remainderBytes = dead.bytes - dead.holes.getLength()
-	offset := uint32(vfs.RoundUp(int64(dataEnd)))
-	if tail := (extent{uint32(vfs.RoundDown(int64(dataEnd))), dataEnd}); tail.getLength() > 0 && extents.covers(tail) {
-		if dead.isTailPending = isAppending; !isAppending {
-			dead.holes, dead.remainderBytes = dead.holes.append(extent{tail.start, offset}), dead.remainderBytes-tail.getLength()
-		}
-	}
-	for _, span := range footerSpans[:max(0, len(footerSpans)-1)] { // The last block locates the footer, so it stays.
-		if span.getLength() == 0 || extents.covers(span) {
-			dead.holes = dead.holes.append(extent{offset, offset + vfs.BlockSize})
-		}
-		offset += vfs.BlockSize
-	}
-	dead.holeBytes = dead.holes.getLength()
-	return dead
-}
-
 func (g *segment) includeKey(key record.Key) {
 	if !g.hasBounds || key.Compare(g.bounds.First) < 0 {
 		g.bounds.First = key
@@ -182,66 +144,28 @@ func (s *Store) getSegment(id segmentID) *segment {
 	return s.segments[index]
 }
 
-// getMovableBytes returns the bytes that a compaction of g would copy.
-func (s *Store) getMovableBytes(g *segment) int64 {
-	if s.isPunchUnsupported {
-		return g.getLiveBytes()
+// addSegments adds, and returns, a segment for each of names that is one.
+func (s *Store) addSegments(names []string) []*segment {
+	for _, name := range names {
+		if salt, kind, isSegment := parseSegmentName(name); isSegment {
+			s.addSegment(&segment{salt: salt, kind: kind, name: name})
+		}
 	}
-	return g.smallBytes
+	return s.segments
 }
 
-// getExcessWaste returns the dead bytes of g that only a compaction can return, or 0 if they count as overhead.
-func (s *Store) getExcessWaste(g *segment) int64 {
-	if s.isPunchUnsupported && g.dead.holeBytes > 0 {
-		return max(vfs.BlockSize, g.chargedBytes-(int64(g.dataEnd)-g.dead.bytes))
-	}
-	wasteBytes := g.dead.remainderBytes
-	if wasteBytes <= (int64(g.dataEnd)-g.dead.bytes)/wasteDivisor+edgeBytes*(1+g.pinnedCount) && !g.hasUrgentWaste(g.urgentWasteDivisor) {
-		return 0
-	}
-	return wasteBytes
+// setUnreadable replaces g.unreadable, which no rewrite moves. The caller holds the mutex.
+func (g *segment) setUnreadable(gaps extentSet) {
+	g.unreadable, g.pinnedCount = gaps, g.pinnedCount+int64(len(gaps)-len(g.unreadable))
 }
 
-// hasUrgentWaste reports whether a compaction of g frees a block, and 1/divisor of what it copies. It is false for a divisor of zero.
-func (g *segment) hasUrgentWaste(divisor int64) bool {
-	return divisor > 0 && g.dead.remainderBytes > max((int64(g.dataEnd)-g.dead.bytes)/divisor, vfs.BlockSize)+edgeBytes*g.pinnedCount
+// hasUnsalvagedData reports whether g has restored entries, or lost data that no salvage has covered. The caller holds the mutex.
+func (g *segment) hasUnsalvagedData() bool {
+	return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 && !g.salvage.isComplete || g.salvage.isRestored
 }
 
-// getDeadShare returns the part of g that only a compaction can free.
-func (g *segment) getDeadShare() float64 { return float64(g.dead.remainderBytes) / float64(g.dataEnd) }
-
-// canRewrite reports whether moving the intact records of g would free their space.
-// Without holes, one entry that cannot be moved keeps the whole file.
-func (s *Store) canRewrite(g *segment) bool {
-	return !s.isPunchUnsupported || g.damagedCount == 0 && len(g.unreadable) == 0 && !g.hasUnsalvagedData()
-}
-
-func (s *Store) needsCompaction(g *segment) bool {
-	return g.drain == nil && s.canRewrite(g) && s.getExcessWaste(g) > 0 && s.getMovableBytes(g) > 0
-}
-
-func (s *Store) needsHoles(g *segment) bool {
-	if g.drain != nil {
-		return len(g.drain.holes) > 0
-	}
-	return g.state != stateInstalling && g.dead.holeBytes > g.punchedBytes && !s.isPunchUnsupported
-}
-
-func (s *Store) getUnreclaimedBytes(g *segment) int64 {
-	switch {
-	case g.drain != nil:
-		return extentSet(g.drain.holes).getLength()
-	case g.isDead():
-		return g.chargedBytes
-	case s.needsSalvage(g) && g.salvage.retryAt == 0:
-		return max(vfs.BlockSize, g.chargedBytes-g.getLiveBytes())
-	case s.isPunchUnsupported && (g.hasUnsalvagedData() || len(g.unreadable) > 0 && s.areReadErrorsPermanent.Load()): // That part keeps the whole file.
-		return g.pendingDeadBytes
-	case s.isPunchUnsupported:
-		return g.pendingDeadBytes + s.getExcessWaste(g)
-	case g.dead.isTailPending:
-		return g.pendingDeadBytes + s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes + vfs.BlockSize
-	default:
-		return g.pendingDeadBytes + s.getExcessWaste(g) + g.dead.holeBytes - g.punchedBytes
-	}
+// setCharge updates the quota account to the space that g now takes. The caller holds the mutex.
+func (s *Store) setCharge(g *segment, chargedBytes int64) {
+	s.account.Release(g.chargedBytes - chargedBytes)
+	g.chargedBytes = chargedBytes
 }

@@ -13,8 +13,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,13 +33,6 @@ var (
 	ErrFailed = errors.New("store has failed")
 
 	errClosed = errors.New("store is closed")
-)
-
-const (
-	// lockBatchCount is the most index lookups or updates made in one hold of the mutex.
-	lockBatchCount = 128
-	// scanBatchCount is the most consecutive index entries visited in one hold of the mutex.
-	scanBatchCount = 4096
 )
 
 // Stats is a snapshot of a store's counters.
@@ -242,74 +233,6 @@ func (s *Store) notifyTasks() {
 	s.rewriteSignal.Notify()
 }
 
-// checkWritable returns an error if the store has failed or is closed.
-func (s *Store) checkWritable() error {
-	if s.isClosed.Load() {
-		return errClosed
-	}
-	return s.disk.getFailure()
-}
-
-// SetThrottle installs a function that background rewrites call before each chunk of I/O. It may block.
-func (s *Store) SetThrottle(throttle func(bytes int, isCompaction bool)) { s.throttle.Store(&throttle) }
-
-// Has reports whether key is indexed, even if damaged. It never blocks.
-func (s *Store) Has(key record.Key) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.index.find(key) != nil
-}
-
-// AppendEntries appends at most limit entries of bounds to destination, in ascending order. It never blocks.
-// It is not a snapshot: a key that is stored or removed during the call may or may not appear.
-func (s *Store) AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry {
-	if limit > 0 {
-		if limit > cap(destination)-len(destination)+1 {
-			count, _ := s.CountRange(bounds)
-			destination = slices.Grow(destination, int(min(count, int64(limit))))
-		}
-		s.scanIndex(bounds, func(entry *indexEntry) bool {
-			destination = append(destination, record.Entry{Key: entry.key, Size: entry.getSize(), Damaged: entry.isDamaged() || entry.isUnverified()})
-			limit--
-			return limit > 0
-		})
-	}
-	return destination
-}
-
-// scanIndex calls visit, with the mutex held for reading, for the entries of bounds in ascending order until it returns false.
-func (s *Store) scanIndex(bounds record.Range, visit func(*indexEntry) bool) {
-	for hasMore := bounds.IsValid(); hasMore; {
-		hasMore = false
-		visitedCount := 0
-		s.mutex.RLock()
-		s.index.visitRange(bounds, func(entry *indexEntry) bool {
-			if visitedCount++; visitedCount > scanBatchCount {
-				bounds.First, hasMore = entry.key, true
-				return false
-			}
-			return visit(entry)
-		})
-		s.mutex.RUnlock()
-	}
-}
-
-// CountRange returns the number and total size of the indexed records in bounds. It never blocks.
-func (s *Store) CountRange(bounds record.Range) (count, bytes int64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.index.countRange(bounds)
-}
-
-// ListDamaged returns the lowest keys, at most limit, whose copies the latest read has found damaged.
-func (s *Store) ListDamaged(limit int) []record.Key {
-	s.mutex.RLock()
-	keys := slices.Collect(maps.Keys(s.damagedKeys))
-	s.mutex.RUnlock()
-	slices.SortFunc(keys, record.Key.Compare)
-	return keys[:max(0, min(limit, len(keys)))]
-}
-
 // GetFailure returns Stats.Failure in constant time. It never blocks.
 func (s *Store) GetFailure() error {
 	return cmp.Or(s.disk.getFailure(), wrapFailure(s.disk.fs.CheckHung()))
@@ -340,52 +263,13 @@ func (s *Store) GetStats() Stats {
 	return stats
 }
 
-// updateInBatches calls update for each index below count, with the mutex held, and lets readers in between batches.
-func (s *Store) updateInBatches(count int, update func(index int)) {
-	runInBatches(&s.mutex, count, update)
-}
-
-func runInBatches(lock sync.Locker, count int, visit func(index int)) {
-	for start := 0; start < count; start += lockBatchCount {
-		lock.Lock()
-		for index := start; index < min(count, start+lockBatchCount); index++ {
-			visit(index)
-		}
-		lock.Unlock()
+// FinishStop must follow BeginStop. It is FlushCatalog, and also logs the final stamps, so that the next Open verifies no segment.
+func (s *Store) FinishStop() error {
+	s.holeMutex.Lock()
+	defer s.holeMutex.Unlock()
+	if err := s.FlushCatalog(); err != nil {
+		return err
 	}
-}
-
-// indexCopy makes entry the indexed copy of its key, and returns any copy that it replaces. The caller holds the mutex.
-func (s *Store) indexCopy(entry indexEntry) (replaced indexEntry, isReplacement bool) {
-	if replaced, isReplacement = s.index.put(entry); isReplacement {
-		s.countCopy(replaced, -1)
-	}
-	s.countCopy(entry, 1)
-	return replaced, isReplacement
-}
-
-// countCopy updates the counters for a copy that enters the index (sign 1) or leaves it (sign -1). The caller holds the mutex.
-func (s *Store) countCopy(entry indexEntry, sign int64) {
-	owner := s.getSegment(entry.segment)
-	switch bytes := sign * entry.getExtent().getLength(); {
-	case entry.isDamaged() && sign > 0:
-		owner.pinnedCount++
-		owner.damagedCount++
-		s.damagedKeys[entry.key] = struct{}{}
-	case entry.isDamaged():
-		owner.pinnedCount--
-		owner.damagedCount--
-		delete(s.damagedKeys, entry.key)
-	case entry.isLarge():
-		owner.pinnedCount += sign
-		owner.liveCount, owner.largeBytes = owner.liveCount+sign, owner.largeBytes+bytes
-	default:
-		owner.liveCount, owner.smallBytes = owner.liveCount+sign, owner.smallBytes+bytes
-	}
-	if entry.isUnverified() {
-		owner.unverifiedCount += sign
-	}
-	if sign > 0 {
-		owner.includeKey(entry.key)
-	}
+	s.flushStamps()
+	return s.checkWritable()
 }

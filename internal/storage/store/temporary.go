@@ -64,3 +64,15 @@ func (s *Store) removeLeftovers() (err error) {
 	}
 	return err
 }
+
+func (s *Store) removeLeftover(name string) error {
+	info, err := vfs.RetryLookup(s.disk.fs.Stat, name)
+	if isFileFault(err) {
+		return nil // An unlink would fail too, and with it the disk.
+	}
+	if err := errors.Join(err, s.disk.remove(name)); err != nil {
+		return err
+	}
+	s.account.Release(info.AllocatedBytes)
+	return nil
+}

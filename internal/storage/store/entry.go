@@ -1,0 +1,48 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+)
+
+// location is the position of one copy of a record.
+type location struct {
+	segment      segmentID
+	offset       uint32
+	sizeAndFlags uint32
+}
+
+func (l location) getSize() uint32 { return l.sizeAndFlags &^ (damagedFlag | unverifiedFlag) }
+
+func (l location) isUnverified() bool { return l.sizeAndFlags&unverifiedFlag != 0 }
+
+func (l location) isDamaged() bool { return l.sizeAndFlags&damagedFlag != 0 }
+
+func (l location) isLarge() bool { return l.getSize() >= largeRecordSize }
+
+// getExtent returns the bytes of the entry, header included.
+func (l location) getExtent() extent {
+	return extent{l.offset, l.offset + entryHeaderSize + l.getSize()}
+}
+
+// getDiskOrder returns a value that identifies the copy, and ascends by segment and then by offset.
+func (l location) getDiskOrder() uint64 { return uint64(l.segment)<<32 | uint64(l.offset) }
+
+// indexEntry takes 44 bytes and holds no pointer, so the garbage collector does not scan pages.
+type indexEntry struct {
+	key record.Key
+	location
+}
+
+func sortByOffset(entries []indexEntry) {
+	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(a.offset, b.offset) })
+}
+
+func sumSizes(entries []indexEntry) (bytes int64) {
+	for slot := range entries {
+		bytes += int64(entries[slot].getSize())
+	}
+	return bytes
+}
