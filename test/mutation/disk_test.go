@@ -12,7 +12,7 @@ func init() {
 			{"storage/store/disk.go", "err := d.syncDirectory()\n", "err := error(nil)\n"},
 		}},
 		{"concurrent writes discard both copies", detectByCheck(sim.CheckLoggedFirst, "file lost while running"), []edit{
-			{"storage/store/lane.go", "s.discardCopy(replaced.location)", "s.discardCopy(replaced.location)\ns.discardCopy(entries[index].location)"},
+			{"storage/store/copies.go", "c.discardCopy(replaced.location)", "c.discardCopy(replaced.location)\nc.discardCopy(entries[index].location)"},
 		}},
 		{"duplicate receipt without a disk check", detectByTest("storage/store", voteTest+"dead device/duplicate receipt"), []edit{
 			{"storage/store/put.go", "return check.Finish()", "return nil"},
@@ -51,31 +51,31 @@ func init() {
 			{"platform/vfs/os.go", "!os.SameFile(", "false && !os.SameFile("},
 		}},
 		{"receipt before the catalog entry", detectByTest("storage/store", "TestLossIsReportedUntilAcknowledged/new segment removed"), []edit{
-			{"storage/store/lane.go", "s.FlushCatalog()", "error(nil)"},
+			{"storage/store/lane.go", "s.catalog.FlushCatalog()", "error(nil)"},
 		}},
 		{"cataloged end never advances", detectByTest("storage/store", "TestLossIsReportedUntilAcknowledged/truncation that only the catalog shows"), []edit{
-			{"storage/store/store.go", "s.tasks.Go(s.runCataloger)", ""},
+			{"storage/store/store.go", "s.tasks.Go(s.catalog.runCataloger)", ""},
 		}},
 		{"unlink before the catalog entry", detectByTest("storage/store", "TestModel"), []edit{
-			{"storage/store/reclaim.go", "s.catalogBeforeUnlink(dead)", "error(nil)"},
+			{"storage/store/reclaim.go", "c.catalog.catalogBeforeUnlink(dead)", "error(nil)"},
 		}},
 		{"checkpoint forgets a loss", detectByTest("storage/store", "TestLossIsReportedUntilAcknowledged/old segment removed"), []edit{
-			{"storage/store/tombstones.go", "!s.isLossPending", "true"},
+			{"storage/store/tombstones.go", "!c.isLossPending", "true"},
 		}},
 		{"lost file is no loss of the node", detectByTest("testing/sim", "TestLostSegmentsDoNotHideStoppedHolders"), []edit{
 			{"server/node/loss.go", "len(losses) == 0", "true"},
 		}},
 		{"unread tombstones take effect later", detectByTest("storage/store", "TestUnreadableTombstonesDestroyNoLiveCopy"), []edit{
-			{"storage/store/logrecovery.go", "err := s.account.RetryToReclaim(s.rewriteLog)", "err := error(nil)"},
+			{"storage/store/logrecovery.go", "err := c.account.RetryToReclaim(c.rewriteLog)", "err := error(nil)"},
 		}},
 		{"unreadable duplicate is discarded", detectByTest("storage/store", "TestUnreadableDuplicateIsKept"), []edit{
-			{"storage/store/duplicates.go", "l.indexCopy(preferred); mayDiscard", "l.indexCopy(preferred); mayDiscard || true"},
+			{"storage/store/findings.go", "c.indexCopy(preferred); mayDiscard", "c.indexCopy(preferred); mayDiscard || true"},
 		}},
 		{"unreadable data is not read again", detectByTest("storage/store", "TestUnreadableSegmentIsALoss"), []edit{
-			{"storage/store/store.go", "s.tasks.Go(s.runReloader)", ""},
+			{"storage/store/store.go", "s.tasks.Go(s.recovery.runReloader)", ""},
 		}},
 		{"damage flag is permanent", detectByTest("storage/store", "TestCopyIsReadAgainAfterTransientError"), []edit{
-			{"storage/store/read.go", "s.setDamaged(entry, false)", ""},
+			{"storage/store/read.go", "s.catalog.setDamaged(entry, false)", ""},
 		}},
 		{"scrub trusts the checksum", detectByTest("storage/store", "TestVerifyBatchFindsWrongHashBehindValidChecksum"), []edit{
 			{"storage/store/readcopy.go", "level >= checkHash &&", "false &&"},

@@ -19,7 +19,7 @@ func init() {
 			{"storage/store/gaps.go", "; !hasKnownLoss {", "; true {"},
 		}},
 		{"superseded log removes records", detectByTest("storage/store", "TestRestoredLogRemovesNoDuplicate"), []edit{
-			{"storage/store/recover.go", "log.checkEpochs(s.epochs)", ""},
+			{"storage/store/logrecovery.go", "log.checkEpochs(c.epochs)", ""},
 		}},
 		{"superseded log is not replaced", detectByTest("storage/store", "TestRestoredLogRemovesNoCopyBehindADuplicateReceipt"), []edit{
 			{"storage/store/logrecovery.go", "log.hasReadError || log.isSuperseded", "log.hasReadError"},
@@ -34,19 +34,19 @@ func init() {
 			{"storage/store/mirror.go", "if !isMirrorOf(", "if false && !isMirrorOf("},
 		}},
 		{"end of an upload is not recorded", detectByTest("storage/store", "TestLossOfTheLastUploadAfterAKillIsReported"), []edit{
-			{"storage/store/lane.go", "l.recordEnd()", ""},
+			{"storage/store/lane.go", "s.catalog.recordEnd(int(l.id), target.salt, l.writer.getEnd())", ""},
 		}},
 		{"a copied segment is not synced", detectByTest("storage/store", "TestStartSyncsACopiedSegment"), []edit{
 			{"storage/store/loader.go", "(!isSealed || !isKnownFile)", "(!isSealed || !isKnownFile && false)"},
 		}},
 		{"end of an upload is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
-			{"storage/store/lane.go", "err = l.store.syncEnds()", ""},
+			{"storage/store/lane.go", "err = l.store.catalog.syncEnds()", ""},
 		}},
 		{"end of a proved copy is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
-			{"storage/store/evidence.go", "err = c.store.syncEnds()", ""},
+			{"storage/store/evidence.go", "err = c.store.catalog.syncEnds()", ""},
 		}},
 		{"end without room is not cataloged", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
-			{"storage/store/ends.go", "s.ends.needsCatalog.Store(true)", ""},
+			{"storage/store/ends.go", "c.ends.needsCatalog.Store(true)", ""},
 		}},
 		{"lost gaps are logged late", detectByTest("storage/store", "TestUnpunchedTombstonesHideNoKnownHole"), []edit{
 			{"storage/store/gaps.go", ".lost)) > 0", ".lost)) < 0"},

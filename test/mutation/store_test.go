@@ -4,13 +4,13 @@ func init() {
 	const cacheTest = "TestPageCacheHidesNoBadBlock/"
 	registerMutations("store", []mutation{
 		{"proof from the page cache", detectByTest("storage/store", cacheTest+"proof"), []edit{
-			{"storage/store/batch.go", "s.recordTransfer()\n\ts.readChunks(keys, checkDevice,", "s.readChunks(keys, checkPath,"},
+			{"storage/store/batch.go", "s.compactor.recordTransfer()\n\ts.readChunks(keys, checkDevice,", "s.readChunks(keys, checkPath,"},
 		}},
 		{"confirmation from the page cache", detectByTest("storage/store", "TestPageCacheHidesNoBadBlockFromAConfirmation"), []edit{
 			{"storage/store/batch.go", "{\n\ts.readChunks(keys, checkDevice,", "{\n\ts.readChunks(keys, checkPath,"},
 		}},
 		{"a sort runs beside small proofs", detectByTest("storage/store", "TestSortPausesForSmallProofsButNotForReceipts"), []edit{
-			{"storage/store/batch.go", "s.recordTransfer()\n\ts.readChunks(", "s.readChunks("},
+			{"storage/store/batch.go", "s.compactor.recordTransfer()\n\ts.readChunks(", "s.readChunks("},
 		}},
 		{"duplicate receipt from the page cache", detectByTest("storage/store", cacheTest+"duplicate receipt"), []edit{
 			{"storage/store/put.go", "checkDevice", "checkPath"},
@@ -31,7 +31,7 @@ func init() {
 			{"server/node/coverage.go", "errors.Is(err, api.ErrNotFound)", "errors.Is(err, api.ErrNotFound) || true"},
 		}},
 		{"segment that does not open is no loss", detectByTest("storage/store", "TestSegmentThatDoesNotOpenIsUnreadable"), []edit{
-			{"storage/store/loader.go", `l.addLoss(loaded.name + " cannot be opened: " + cause.Error())`, ""},
+			{"storage/store/loader.go", `l.catalog.addLoss(loaded.name + " cannot be opened: " + cause.Error())`, ""},
 		}},
 		{"unreadable footer may hold entries", detectByTest("storage/store", "TestUnreadableFooterCostsOnlyAScan"), []edit{
 			{"storage/store/loader.go", "!isSealed && cataloged.isSealed", "false && cataloged.isSealed"},
@@ -49,7 +49,7 @@ func init() {
 			{"storage/store/loader.go", "content.hasUnexplainedHoles(info)", "false"},
 		}},
 		{"no verification of a large copy", detectByTest("storage/store", "TestLargeCopiedStoreCountsOnlyVerifiedRecords"), []edit{
-			{"storage/store/store.go", "s.tasks.Go(s.runVerifier)", ""},
+			{"storage/store/store.go", "s.tasks.Go(s.recovery.runVerifier)", ""},
 		}},
 		{"truncation without the reserve", detectByTest("storage/store", "TestRecoveryTruncatesWithTheReserve"), []edit{
 			{"storage/store/disk.go", "d.account.RetryToReclaim(func() error { return file.Truncate(size) })", "file.Truncate(size)"},

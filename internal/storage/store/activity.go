@@ -17,7 +17,7 @@ const (
 	outgoingTimeout = 15 * time.Second
 )
 
-// activity tracks the bursts of work that sorting and merging give way to. Store.mutex protects it.
+// activity tracks the bursts of work that sorting and merging give way to. The catalog's mutex protects it.
 type activity struct {
 	// lastTransferAt is the latest removal, hand-off batch, proof or large batch read.
 	lastTransferAt sched.Instant
@@ -51,34 +51,64 @@ func (a *activity) recordUpload(now sched.Instant, bytes, burstBytes int64) {
 	}
 }
 
-func (s *Store) recordTransfer() {
-	now := s.runtime.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.activity.recordTransfer(now)
+// recordTransfer makes sorting and merging wait for a pause.
+func (c *Compactor) recordTransfer() {
+	now := c.runtime.Now()
+	c.catalog.mutex.Lock()
+	defer c.catalog.mutex.Unlock()
+	c.activity.recordTransfer(now)
 }
 
-func (s *Store) recordRequest() {
-	if !s.hasServedRequest.Load() { // A write would make concurrent readers contend for the cache line.
-		s.hasServedRequest.Store(true)
+// recordBatchRead counts a read of totalBytes as a transfer if it is large.
+func (c *Compactor) recordBatchRead(totalBytes int64) {
+	if totalBytes >= c.options.getMinSortBytes()/2 {
+		c.recordTransfer()
+	}
+}
+
+// recordAppend precedes Extend for an append to target, and reports whether that follows a pause. The caller holds the mutex.
+func (c *Compactor) recordAppend(target *segment, now sched.Instant) (followsPause bool) {
+	state := c.editState(target)
+	followsPause = target.dataEnd == 0 || now.Sub(state.lastWriteAt) >= idleTimeout/2
+	state.lastWriteAt = now
+	return followsPause
+}
+
+// recordWrite follows the indexing of storedBytes in a segment of kind. followsPause is the result of RecordAppend. The caller holds the mutex.
+func (c *Compactor) recordWrite(kind segmentKind, storedBytes int64, now sched.Instant, followsPause bool) {
+	c.rewriteCreditBytes += int64(rewritesPerWrite * float64(storedBytes))
+	if followsPause {
+		c.signals.Rewrite.Notify()
+	}
+	if kind == kindBulk {
+		c.activity.recordTransfer(now)
+	} else {
+		c.activity.recordUpload(now, storedBytes, c.options.getBurstBytes())
+	}
+}
+
+// recordRequest follows each read and upload of a client, to which a sort or merge then leaves half of the disk's time.
+func (c *Compactor) recordRequest() {
+	if !c.hasServedRequest.Load() { // A write would make concurrent readers contend for the cache line.
+		c.hasServedRequest.Store(true)
 	}
 }
 
 // yieldDisk follows a step of a sort or merge that began at startedAt. If clients have used the disk meanwhile, it leaves the disk
 // to them for as long again. It returns true if a transfer is under way, for which the job must pause.
-func (s *Store) yieldDisk(startedAt sched.Instant) bool {
-	if s.hasServedRequest.Swap(false) && s.getTransferPause() <= 0 {
-		sched.Sleep(s.runtime, min(s.runtime.Now().Sub(startedAt), idleTimeout/2))
+func (c *Compactor) yieldDisk(startedAt sched.Instant) bool {
+	if c.hasServedRequest.Swap(false) && c.getTransferPause() <= 0 {
+		sched.Sleep(c.runtime, min(c.runtime.Now().Sub(startedAt), idleTimeout/2))
 	}
-	return s.getTransferPause() > 0
+	return c.getTransferPause() > 0
 }
 
 // getTransferPause returns the time until transfers have paused for idleTimeout.
-func (s *Store) getTransferPause() time.Duration {
-	now := s.runtime.Now()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.activity.lastTransferAt.Add(idleTimeout).Sub(now)
+func (c *Compactor) getTransferPause() time.Duration {
+	now := c.runtime.Now()
+	c.catalog.mutex.RLock()
+	defer c.catalog.mutex.RUnlock()
+	return c.activity.lastTransferAt.Add(idleTimeout).Sub(now)
 }
 
 // outgoingWait delays sorting and merging while records are about to be removed, because their copies would be wasted.

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
@@ -76,7 +73,7 @@ func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
 // It is the read behind a proof, and so bypasses the page cache. It holds at most two buffers of streamBufferSize, and fills one while it visits the other. Concurrent calls
 // take turns at the disk by whole buffers, and sorting and merging wait for them.
 func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
-	s.recordTransfer()
+	s.compactor.recordTransfer()
 	s.readChunks(keys, checkDevice, visit)
 }
 
@@ -97,9 +94,7 @@ func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(index
 	for _, item := range reader.unread {
 		totalBytes += item.getExtent().getLength()
 	}
-	if totalBytes >= s.options.getMinSortBytes()/2 {
-		s.recordTransfer()
-	}
+	s.compactor.recordBatchRead(totalBytes)
 	unstreamedBytes := int64(maxUnstreamedBytes)
 	if level >= checkDevice {
 		unstreamedBytes = 0
@@ -112,24 +107,7 @@ func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(index
 }
 
 func (s *Store) newBatchReader(keys []record.Key, level checkLevel) *batchReader {
-	var items []batchItem
-	var next cursor
-	var owner *segment
-	runInBatches(s.mutex.RLocker(), len(keys), func(index int) {
-		entry := s.index.findNext(&next, &keys[index])
-		if entry == nil {
-			return
-		}
-		if items == nil {
-			items = make([]batchItem, 0, len(keys)-index)
-		}
-		if owner == nil || owner.id != entry.segment {
-			owner = s.getSegment(entry.segment)
-		}
-		items = append(items, batchItem{entry.location, uint32(index), owner})
-	})
-	slices.SortFunc(items, func(a, b batchItem) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
-	return &batchReader{Store: s, keys: keys, level: level, unread: items}
+	return &batchReader{Store: s, keys: keys, level: level, unread: s.catalog.listCopies(keys)}
 }
 
 // visitAll is ReadChunks with one buffer of bufferSize, or of one larger record, and without waiting for other readers.
@@ -200,7 +178,7 @@ func (r *batchReader) visitChunk(current chunk, visit func(indexes []int, conten
 			if !covered.isRead || item.isDamaged() || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
 				data, err = r.readRecord(key, r.level) // It follows a moved record, and updates the damage flag.
 			} else {
-				r.setVerified(indexEntry{key, item.location})
+				r.catalog.setVerified(indexEntry{key, item.location})
 			}
 			if err == nil {
 				r.indexes, r.contents = append(r.indexes, int(item.keyIndex)), append(r.contents, data)
@@ -223,13 +201,18 @@ func (r *batchReader) readFirstSegment(spans []span) (count int) {
 		count++
 	}
 	// After an error, the records of a span are read one by one. A lost path is a sticky failure.
-	_ = r.files.useFile(owner, func(file vfs.File) error {
+	_ = r.files.useFile(&owner.segmentFile, func(file vfs.File) error {
 		for index := range spans[:count] {
 			r.prefetchBeyond(spans[index])
-			content, err := r.disk.readExtent(file, spans[index].content, spans[index].extent, r.level)
+			content, err := r.files.readExtent(file, spans[index].content, spans[index].extent, r.level)
 			spans[index].content, spans[index].isRead = content, err == nil
 		}
 		return r.disk.fs.VerifyPath(owner.name)
 	})
 	return count
+}
+
+// readRecords is ReadBatch for the store's own tasks. It uses one buffer, and is no transfer that sorting and merging wait for.
+func (s *Store) readRecords(keys []record.Key, visit func(index int, data []byte)) {
+	s.newBatchReader(keys, checkPath).visitAll(visitEach(visit))
 }

@@ -125,7 +125,7 @@ func BenchmarkDeep(b *testing.B) {
 		s = openRealStore(b, directory, Options{})
 		b.ReportMetric(time.Since(start).Seconds(), "cold-open-s")
 		b.ReportMetric(float64(measureHeap()-oldHeapBytes)/float64(*benchmarkRecordCount), "heap-B/record")
-		b.ReportMetric(float64(len(s.segments)), "segments")
+		b.ReportMetric(float64(len(s.catalog.segments)), "segments")
 		measureColdProofRead(b, s)
 		measurePrune(b, s, *benchmarkRecordCount/5, 1)
 	}
@@ -190,18 +190,6 @@ func BenchmarkRead(b *testing.B) {
 			s.ReadChunks(keys, func([]int, [][]byte) bool { return true })
 		}
 	})
-}
-
-// BenchmarkIndexInsert inserts in random order, the worst case for Open.
-func BenchmarkIndexInsert(b *testing.B) {
-	var filled index
-	random := rand.New(rand.NewPCG(1, 1))
-	for b.Loop() {
-		var entry indexEntry
-		byteOrder.PutUint64(entry.key[:], random.Uint64())
-		filled.put(entry)
-	}
-	b.ReportMetric(float64(len(filled.pages)*16384)/float64(filled.count), "B/record")
 }
 
 // BenchmarkSyncEnds needs a TMPDIR on a real disk.

@@ -1,13 +1,15 @@
 package store
 
 import (
-	"fmt"
-	"maps"
-	"slices"
+	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
 // The catalog is the part of the tombstone log that lists the segments that the store should have.
@@ -19,6 +21,95 @@ import (
 
 // catalogInterval bounds how long the cataloged end of an open segment lags behind its entries. Each update is one fsync.
 const catalogInterval = 10 * time.Second
+
+// Signals wake the store's background tasks.
+type Signals struct {
+	// Reclaim wakes the reclaimer, Rewrite the rewriter, and Catalog the cataloger.
+	Reclaim, Rewrite, Catalog sched.Signal
+}
+
+// notifyCompactor wakes the reclaimer and the rewriter.
+func (s Signals) notifyCompactor() {
+	s.Reclaim.Notify()
+	s.Rewrite.Notify()
+}
+
+// catalogOptions are the options of a store that concern its catalog.
+type catalogOptions struct {
+	// SyncEnds enables the fsync of the ends file.
+	SyncEnds bool
+	// MinGeneration is an earlier result of GetGeneration. A store that has not continued from it reports a loss.
+	MinGeneration uint64
+}
+
+// Catalog is the segments of a store, the copies that are indexed in them, and the log that makes both durable. It is safe for concurrent use.
+type Catalog struct {
+	runtime     sched.Runtime
+	account     *quota.Account
+	options     catalogOptions
+	disk        *disk
+	signals     Signals
+	closeSignal sched.Signal
+	log         tombstoneLog
+	ends        endLog
+	// epochs is constant after Open.
+	epochs []logEpochID
+	// generation is written with the log's mutex held.
+	generation atomic.Uint64
+	// openID is the ID in the generations that this Catalog writes, and ancestors has those of earlier Opens. Both are constant after Open.
+	openID    uint32
+	ancestors []uint64
+	// isSpaceShort reports that the latest removal did not fit outside the reserve.
+	isSpaceShort atomic.Bool
+
+	// mutex protects the fields below and the mutable fields of every segment. It is "the mutex" in the comments of all the store's packages,
+	// which also use it for state that must be consistent with these.
+	mutex         sync.RWMutex
+	index         index
+	damagedKeys   map[record.Key]struct{}
+	segments      []*segment // ascending by id
+	lastSegmentID segmentID
+	// areStampsChecked reports that stamps may be logged.
+	areStampsChecked bool
+	// queuedTombstones are not yet durable.
+	queuedTombstones []location
+	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
+	losses                         []string
+	isLossPending, isCheckpointDue bool
+}
+
+// newCatalog returns an empty catalog. OpenLog or ReadLog comes next.
+func newCatalog(runtime sched.Runtime, device *disk, account *quota.Account, signals Signals, options catalogOptions) *Catalog {
+	return &Catalog{
+		runtime: runtime, account: account, options: options, disk: device, signals: signals, closeSignal: runtime.NewSignal(),
+		log: tombstoneLog{mutex: sched.NewMutex(runtime)}, ends: endLog{mutex: sched.NewMutex(runtime)}, damagedKeys: map[record.Key]struct{}{},
+	}
+}
+
+// wakeCataloger makes RunCataloger notice that the disk is closed.
+func (c *Catalog) wakeCataloger() {
+	c.signals.Catalog.Notify()
+	c.closeSignal.Notify()
+}
+
+// close logs the final stamps and catalog entries, and closes the files.
+func (c *Catalog) close() error {
+	c.flushStamps()
+	c.log.mutex.Lock()
+	defer c.log.mutex.Unlock()
+	_ = c.appendToLog() // The next Open catalogs whatever it finds.
+	return c.closeLogFiles()
+}
+
+// closeLogFiles is close without a write.
+func (c *Catalog) closeLogFiles() (err error) {
+	for _, file := range []vfs.File{c.log.file, c.ends.file} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}
 
 // catalogEntry is what the catalog states about one segment.
 type catalogEntry struct {
@@ -68,8 +159,8 @@ func (g *segment) getCatalogEntry() catalogEntry {
 }
 
 // listCatalogUpdates returns the segments whose entries or gaps are yet to be logged. The caller holds the mutex.
-func (s *Store) listCatalogUpdates() (updates []catalogUpdate) {
-	for _, current := range s.segments {
+func (c *Catalog) listCatalogUpdates() (updates []catalogUpdate) {
+	for _, current := range c.segments {
 		if entry := current.getCatalogEntry(); entry != current.cataloged || len(current.unloggedGaps) > 0 {
 			updates = append(updates, catalogUpdate{current, entry})
 		}
@@ -79,84 +170,52 @@ func (s *Store) listCatalogUpdates() (updates []catalogUpdate) {
 
 // FlushCatalog returns once the catalog durably lists every segment as it was before the call.
 // The next Open then reports the loss of any record that is indexed now. It writes nothing if the catalog is current and has a generation.
-func (s *Store) FlushCatalog() error {
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	if err := s.checkWritable(); err != nil {
+func (c *Catalog) FlushCatalog() error {
+	c.log.mutex.Lock()
+	defer c.log.mutex.Unlock()
+	if err := c.disk.checkWritable(); err != nil {
 		return err
 	}
-	return s.appendToLog()
+	return c.appendToLog()
 }
 
 // FlushCatalogFor is FlushCatalog for the records in keys alone. It writes nothing if those are cataloged, as they usually are.
-func (s *Store) FlushCatalogFor(keys record.Range) error {
-	isCataloged := s.GetGeneration() != 0
-	s.scanIndex(keys, func(entry *indexEntry) bool {
-		cataloged := s.getSegment(entry.segment).cataloged
+func (c *Catalog) FlushCatalogFor(keys record.Range) error {
+	isCataloged := c.GetGeneration() != 0
+	c.scanIndex(keys, func(entry *indexEntry) bool {
+		cataloged := c.getSegment(entry.segment).cataloged
 		isCataloged = isCataloged && cataloged.isListed && entry.getExtent().end <= cataloged.dataEnd
 		return isCataloged
 	})
 	if isCataloged {
-		return s.checkWritable()
+		return c.disk.checkWritable()
 	}
-	return s.FlushCatalog()
+	return c.FlushCatalog()
 }
 
 // catalogBeforeUnlink makes sure that the next Open does not take the absence of dead for a loss.
-func (s *Store) catalogBeforeUnlink(dead *segment) error {
+func (c *Catalog) catalogBeforeUnlink(dead *segment) error {
 	for {
-		s.mutex.RLock()
+		c.mutex.RLock()
 		isExplained := dead.cataloged == dead.getCatalogEntry() && len(dead.unloggedGaps) == 0
-		s.mutex.RUnlock()
+		c.mutex.RUnlock()
 		if isExplained {
 			return nil
 		}
-		if err := s.FlushCatalog(); err != nil {
+		if err := c.FlushCatalog(); err != nil {
 			return err
 		}
 	}
 }
 
 // runCataloger updates the catalog and the stamps catalogInterval after a write or a hole.
-func (s *Store) runCataloger() {
-	s.runTask(s.catalogSignal, func() (time.Duration, error) {
-		s.closeSignal.Wait(catalogInterval)
-		err := s.FlushCatalog()
+func (c *Catalog) runCataloger() {
+	c.disk.runTask(c.signals.Catalog, func() (time.Duration, error) {
+		c.closeSignal.Wait(catalogInterval)
+		err := c.FlushCatalog()
 		if err == nil {
-			s.flushStamps()
+			c.flushStamps()
 		}
 		return sched.Forever, err
 	})
-}
-
-// findMissingSegments records a loss for each cataloged segment that has no file and should have one.
-func (s *Store) findMissingSegments(log logContent) {
-	missing := maps.Clone(log.catalog)
-	for _, current := range s.segments {
-		delete(missing, current.salt)
-	}
-	for owner, entry := range missing {
-		if entry.hasLostEntries(nil, log.getExplainedData(owner)) {
-			s.addLoss(fmt.Sprintf("%s/%016x.* is missing", directoryName, owner))
-		}
-	}
-}
-
-func (s *Store) addLoss(description string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.losses, s.isLossPending = append(s.losses, description), true
-}
-
-// ListLosses describes each file that Open found missing, truncated or unreadable. The store may then lack acknowledged
-// records without knowing their keys. Every Open reports some loss again until AcknowledgeLosses has taken effect.
-func (s *Store) ListLosses() []string { return slices.Sorted(slices.Values(s.losses)) }
-
-// AcknowledgeLosses has the lost files dropped from the catalog in the background. The caller must have recorded
-// durably that the store is incomplete. A file that is put back later is indexed by the next Open.
-func (s *Store) AcknowledgeLosses() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isLossPending, s.isCheckpointDue = false, s.isCheckpointDue || s.isLossPending
-	s.reclaimSignal.Notify()
 }

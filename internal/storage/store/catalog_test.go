@@ -31,31 +31,6 @@ func (f *fixture) removeFile(name string) {
 	f.check(f.fs.SyncDirectory(directoryName))
 }
 
-func TestHasLostEntries(t *testing.T) {
-	open, sealed := catalogEntry{isListed: true, dataEnd: 100}, catalogEntry{isListed: true, isSealed: true, dataEnd: 100}
-	for _, testCase := range []struct {
-		name       string
-		entry      catalogEntry
-		content    *segmentContent
-		tombstones extentSet
-		expected   bool
-	}{
-		{"missing and dead", sealed, nil, extentSet{{0, 100}}, false},
-		{"missing with one live byte", sealed, nil, extentSet{{0, 99}}, true},
-		{"missing and open", open, nil, extentSet{{0, 100}}, true},
-		{"intact", sealed, &segmentContent{dataEnd: 100}, nil, false},
-		{"truncated", sealed, &segmentContent{dataEnd: 99}, nil, true},
-		{"dead tail truncated", sealed, &segmentContent{dataEnd: 50}, extentSet{{50, 100}}, false},
-		{"gap before the end", open, &segmentContent{dataEnd: 200, dead: extentSet{{99, 150}}}, nil, true},
-		{"torn write after the end", open, &segmentContent{dataEnd: 200, dead: extentSet{{100, 150}}}, nil, false},
-		{"unreadable and not listed", catalogEntry{}, &segmentContent{dataEnd: 100, unreadable: extentSet{{0, 100}}}, nil, true},
-	} {
-		if actual := testCase.entry.hasLostEntries(testCase.content, testCase.tombstones); actual != testCase.expected {
-			t.Errorf("%s: hasLostEntries = %t, expected %t", testCase.name, actual, testCase.expected)
-		}
-	}
-}
-
 func TestLossIsReportedUntilAcknowledged(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
@@ -226,12 +201,12 @@ func TestCatalogOfManySegmentsCostsFewWrites(t *testing.T) {
 			records = append(records, stored)
 		}
 		f.check(f.open())
-		if limit := int64(2*segmentCount+100) * tombstoneSize; f.log.size > limit { // An entry and a stamp for each
-			t.Errorf("the log has %d bytes, expected at most %d", f.log.size, limit)
+		if limit := int64(2*segmentCount+100) * tombstoneSize; f.catalog.getLogSize() > limit { // An entry and a stamp for each
+			t.Errorf("the log has %d bytes, expected at most %d", f.catalog.getLogSize(), limit)
 		}
-		oldSize, added := f.log.size, makeEqualRecords(3, 1, 8)
-		if f.putEach(added); f.log.size != oldSize+2*tombstoneSize { // The catalog entry and the generation
-			t.Errorf("a new segment added %d bytes to the log, expected %d", f.log.size-oldSize, 2*tombstoneSize)
+		oldSize, added := f.catalog.getLogSize(), makeEqualRecords(3, 1, 8)
+		if f.putEach(added); f.catalog.getLogSize() != oldSize+2*tombstoneSize { // The catalog entry and the generation
+			t.Errorf("a new segment added %d bytes to the log, expected %d", f.catalog.getLogSize()-oldSize, 2*tombstoneSize)
 		}
 		f.kill()
 		f.removeFile(formatSegmentName(segmentCount, kindBulk))
@@ -261,17 +236,14 @@ func TestFlushCatalogForWritesOnlyForItsKeys(t *testing.T) {
 	})
 }
 
-func TestLogIsCheckpointedAfterStampsAloneHaveMadeItObsolete(t *testing.T) {
+func TestLogIsCheckpointedAfterCatalogEntriesAloneHaveMadeItObsolete(t *testing.T) {
 	runWithStore(t, Options{}, 1<<30, func(f *fixture) {
 		f.putEach(makeRecords(1, 1000))
 		f.sleep(time.Minute)
-		var stamps []byte
-		for len(stamps) < 2*minCheckpointBytes {
-			stamps = appendStamp(stamps, f.segments[0].salt, 1)
+		owner := f.catalog.segments[0]
+		for range 2 * minCheckpointBytes / tombstoneSize {
+			f.check(f.catalog.logEntry(owner.salt, owner.cataloged))
 		}
-		f.log.mutex.Lock()
-		f.check(f.writeLogRecords(stamps))
-		f.log.mutex.Unlock()
 		obsoleteBytes := f.GetStats().UnreclaimedBytes
 		if f.sleep(time.Minute); obsoleteBytes == 0 || f.GetStats().UnreclaimedBytes != 0 {
 			t.Errorf("%d bytes were unreclaimed after the write and %d a minute later, expected some and then none", obsoleteBytes, f.GetStats().UnreclaimedBytes)

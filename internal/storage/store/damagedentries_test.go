@@ -22,15 +22,15 @@ func runWithoutFooter(t *testing.T, body func(f *fixture, name string, records [
 		f.sleep(settleTime)
 		records = slices.Delete(records, 2, 3)
 		for _, stored := range records {
-			entry, _ := f.findCopy(stored.Key)
+			entry, _ := f.catalog.findCopy(stored.Key)
 			entries = append(entries, entry)
 		}
-		f.check(f.dropFooter(f.segments[0]))
+		f.check(f.compactor.dropFooter(f.catalog.segments[0]))
 		if f.sleep(time.Second); f.countFooters() != 0 {
 			t.Fatal("the footer was not dropped")
 		}
 		f.kill()
-		body(f, f.segments[0].name, records, entries)
+		body(f, f.catalog.segments[0].name, records, entries)
 	})
 }
 

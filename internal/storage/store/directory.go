@@ -10,6 +10,19 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
+const (
+	// The format version is the name of an empty file, so that no damaged byte can alter it.
+	formatPrefix  = "format-"
+	formatVersion = 4
+	// stampedVersion is the first format with stamps, epochs, the mirror and the ends file.
+	stampedVersion = 4
+	// gaplessVersion is the format without gap records, which Open upgrades.
+	gaplessVersion = 2
+	// uncatalogedVersion is the format without a catalog, which Open upgrades.
+	uncatalogedVersion = 1
+	tombstoneLogName   = directoryName + "/tombstones"
+)
+
 func formatMarkerName(version int) string {
 	return path.Join(directoryName, formatPrefix+strconv.Itoa(version))
 }
@@ -35,15 +48,15 @@ func findFormatVersion(names []string) (version int) {
 	return version
 }
 
-func (s *Store) writeFormatMarker(oldVersion int) error {
-	err := s.account.RetryToReclaim(func() error {
+func (c *Catalog) writeFormatMarker(oldVersion int) error {
+	err := c.account.RetryToReclaim(func() error {
 		if oldVersion > 0 {
-			return s.disk.fs.Rename(formatMarkerName(oldVersion), formatMarkerName(formatVersion))
+			return c.disk.fs.Rename(formatMarkerName(oldVersion), formatMarkerName(formatVersion))
 		}
-		return createEmptyFile(s.disk.fs, formatMarkerName(formatVersion))
+		return createEmptyFile(c.disk.fs, formatMarkerName(formatVersion))
 	})
 	if err != nil {
 		return err
 	}
-	return s.disk.syncDirectory()
+	return c.disk.syncDirectory()
 }

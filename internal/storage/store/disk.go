@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
@@ -12,13 +13,42 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
-// disk runs the store's modifications, and stops them after a failure.
+const (
+	// directoryName is the store's directory, relative to the data directory.
+	directoryName   = "store"
+	temporarySuffix = ".tmp"
+)
+
+// errStoreFailed wraps the cause of the sticky failure.
+var errStoreFailed = errors.New("store has failed")
+
+// disk runs the store's modifications, and stops them after a failure. It is safe for concurrent use.
 type disk struct {
 	runtime                 sched.Runtime
 	fs                      *diskhealth.Monitor
 	account                 *quota.Account
 	writtenBytes, readBytes atomic.Int64
+	isClosed, hasBegunStop  atomic.Bool
+	throttle                atomic.Pointer[func(bytes int, isCompaction bool)]
+	leftoverSignal          sched.Signal
+
+	mutex sync.Mutex // protects leftovers
+	// leftovers has the charge of each temporary file whose unlink has failed, by final name.
+	leftovers map[string]int64
 }
+
+// newDisk returns a Disk that notifies leftoverSignal when RemoveLeftovers has work.
+func newDisk(runtime sched.Runtime, filesystem vfs.FS, account *quota.Account, leftoverSignal sched.Signal) *disk {
+	return &disk{runtime: runtime, fs: diskhealth.Wrap(runtime, filesystem), account: account, leftoverSignal: leftoverSignal, leftovers: map[string]int64{}}
+}
+
+// getByteCounts returns the bytes written and read so far.
+func (d *disk) getByteCounts() (writtenBytes, readBytes int64) {
+	return d.writtenBytes.Load(), d.readBytes.Load()
+}
+
+// countRead adds to the read bytes those of a read that has bypassed Read.
+func (d *disk) countRead(byteCount int64) { d.readBytes.Add(byteCount) }
 
 func (d *disk) getFailure() error { return wrapFailure(d.fs.GetFailure()) }
 
@@ -26,7 +56,7 @@ func wrapFailure(cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", ErrFailed, cause)
+	return fmt.Errorf("%w: %w", errStoreFailed, cause)
 }
 
 // fail makes the first error that it is given sticky, and returns the sticky error.
@@ -100,7 +130,7 @@ func (d *disk) publish(name string) error {
 	}
 	for {
 		err := d.syncDirectory()
-		if err == nil || errors.Is(err, ErrFailed) { // Otherwise the directory could not be opened, and no fsync has failed.
+		if err == nil || errors.Is(err, errStoreFailed) { // Otherwise the directory could not be opened, and no fsync has failed.
 			return err
 		}
 		sched.Sleep(d.runtime, minRetryDelay)

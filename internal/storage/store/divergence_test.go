@@ -55,10 +55,7 @@ func TestMinGenerationSurvivesRestartsAndRewrites(t *testing.T) {
 				f.options.MinGeneration = f.GetGeneration()
 			}
 			previous := f.GetGeneration()
-			f.log.mutex.Lock()
-			err := f.rewriteLog()
-			f.log.mutex.Unlock()
-			f.check(err)
+			f.forceCheckpoint()
 			f.restart()
 			f.checkLoss("restart after a rewrite", false)
 			if current := f.GetGeneration(); current <= previous {

@@ -25,31 +25,31 @@ type movedCopy struct {
 func getShortPrefix(key *record.Key) uint32 { return uint32(getPrefix(key) >> 32) }
 
 // startDraining marks those of sources that have nothing to reclaim. The caller holds the mutex, as for every function below.
-func (s *Store) startDraining(sources []*segment) {
+func (c *Compactor) startDraining(sources []*segment) {
 	for _, source := range sources {
-		if source.drain == nil && s.getUnreclaimedBytes(source) == 0 {
-			source.drain = &drain{}
+		if c.getState(source).drain == nil && c.getUnreclaimedBytes(source) == 0 {
+			c.editState(source).drain = &drain{}
 		}
 	}
 }
 
 // reclaimFromDrains has the space of removed, and of its old copy, freed without waiting for the end of the sort or merge.
-func (s *Store) reclaimFromDrains(removed indexEntry, owner *segment) {
-	s.reclaimFromDrain(owner, removed.getExtent())
+func (c *Compactor) reclaimFromDrains(removed indexEntry, owner *segment) {
+	c.reclaimFromDrain(owner, removed.getExtent())
 	prefix := getShortPrefix(&removed.key)
-	index, _ := slices.BinarySearchFunc(s.movedCopies, prefix, func(moved movedCopy, prefix uint32) int { return cmp.Compare(moved.keyPrefix, prefix) })
-	for ; index < len(s.movedCopies) && s.movedCopies[index].keyPrefix == prefix; index++ {
-		moved := &s.movedCopies[index]
-		if source := s.getSegment(moved.segment); source != nil {
-			s.reclaimFromDrain(source, moved.getExtent())
+	index, _ := slices.BinarySearchFunc(c.movedCopies, prefix, func(moved movedCopy, prefix uint32) int { return cmp.Compare(moved.keyPrefix, prefix) })
+	for ; index < len(c.movedCopies) && c.movedCopies[index].keyPrefix == prefix; index++ {
+		moved := &c.movedCopies[index]
+		if source := c.catalog.getSegment(moved.segment); source != nil {
+			c.reclaimFromDrain(source, moved.getExtent())
 			moved.location = location{}
 		}
 	}
 }
 
 // reclaimFromDrain makes source an ordinary segment again if holes cannot free enough of its removed records.
-func (s *Store) reclaimFromDrain(source *segment, removed extent) {
-	draining := source.drain
+func (c *Compactor) reclaimFromDrain(source *segment, removed extent) {
+	draining := c.getState(source).drain
 	if draining == nil {
 		return
 	}
@@ -57,7 +57,14 @@ func (s *Store) reclaimFromDrain(source *segment, removed extent) {
 	if hole := removed.getWholeBlocks(); hole.getLength() > 0 {
 		draining.holes, draining.remainderBytes = append(draining.holes, hole), draining.remainderBytes-hole.getLength()
 	}
-	if s.isPunchUnsupported || draining.remainderBytes > int64(source.dataEnd)/wasteDivisor {
-		source.drain = nil
+	if c.isPunchUnsupported || draining.remainderBytes > int64(source.dataEnd)/wasteDivisor {
+		c.editState(source).drain = nil
+	}
+}
+
+// recordMove notes the old copy of a record that a rewrite has moved, if its segment is draining.
+func (c *Compactor) recordMove(original indexEntry) {
+	if c.getState(c.catalog.getSegment(original.segment)).drain != nil {
+		c.movedCopies = append(c.movedCopies, movedCopy{getShortPrefix(&original.key), original.location})
 	}
 }

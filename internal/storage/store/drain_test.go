@@ -40,7 +40,7 @@ func (s slowSort) waitUntil(isDone func() bool) time.Duration {
 	return s.process.Now().Sub(startedAt)
 }
 
-func (s slowSort) isSorted() bool { return s.measureBacklog(kindArrival).bytes == 0 }
+func (s slowSort) isSorted() bool { return measureUnsortedBytes(s.Store) == 0 }
 
 func TestRemovalDuringSortPunchesOnlyTheRemovedRecords(t *testing.T) {
 	runWithSlowSort(t, func(s slowSort) {
@@ -154,7 +154,7 @@ func TestSortKeepsTheOriginalsOfALostOutput(t *testing.T) {
 		records := makeEqualRecords(1, 20, 100_000)
 		f.putEach(records)
 		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
-			if last := f.segments[len(f.segments)-1]; operation == memfs.OperationSyncDirectory && last.state == stateInstalling {
+			if last := f.catalog.segments[len(f.catalog.segments)-1]; operation == memfs.OperationSyncDirectory && last.state == stateInstalling {
 				f.check(f.fs.Remove(last.name))
 			}
 			return nil

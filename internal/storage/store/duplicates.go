@@ -4,24 +4,19 @@ package store
 // It discards the other only if the indexed one is intact.
 func (l *segmentLoader) resolveDuplicates() {
 	isIntact := func(entry indexEntry) bool {
-		_, err := l.readCopy(l.getSegment(entry.segment), entry, checkHash)
+		_, err := l.files.readCopy(&l.catalog.getSegment(entry.segment).segmentFile, entry, checkHash)
 		return err == nil
 	}
 	for _, displaced := range l.duplicates {
-		preferred, owner := l.findCopy(displaced.key)
+		preferred, owner := l.catalog.findCopy(displaced.key)
 		other := displaced
-		if owner.kind != kindSorted && l.getSegment(displaced.segment).kind == kindSorted {
+		if owner.kind != kindSorted && l.catalog.getSegment(displaced.segment).kind == kindSorted {
 			preferred, other = other, preferred // This completes an interrupted rewrite.
 		}
 		mayDiscard := isIntact(preferred)
 		if !mayDiscard && isIntact(other) {
 			preferred, other, mayDiscard = other, preferred, true
 		}
-		if l.indexCopy(preferred); mayDiscard {
-			l.discardCopy(other.location)
-		} else {
-			holder := l.getSegment(other.segment)
-			holder.setUnreadable(holder.unreadable.add(other.getExtent()))
-		}
+		l.catalog.keepCopy(preferred, other, mayDiscard)
 	}
 }

@@ -28,11 +28,11 @@ type endLog struct {
 	mutex sched.Mutex
 }
 
-// openEnds advances the ends of the unsealed segments in catalog. Without room or with a damaged inode, the store has no ends file.
-func (s *Store) openEnds(catalog map[salt]catalogEntry) {
-	file, info, err := s.disk.openExisting(endsName)
+// openEnds advances the ends of the unsealed segments in entries. Without room or with a damaged inode, the store has no ends file.
+func (c *Catalog) openEnds(entries map[salt]catalogEntry) {
+	file, info, err := c.disk.openExisting(endsName)
 	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.disk.create(endsName)
+		file, err = c.disk.create(endsName)
 	}
 	if err != nil {
 		return
@@ -40,31 +40,31 @@ func (s *Store) openEnds(catalog map[salt]catalogEntry) {
 	parser := segmentParser{file: file}
 	block := parser.read(extent{0, vfs.BlockSize})
 	for owner, entry := range parseLog(block, nil).catalog {
-		if cataloged := catalog[owner]; cataloged.isListed && !cataloged.isSealed {
-			catalog[owner] = cataloged.merge(entry)
+		if cataloged := entries[owner]; cataloged.isListed && !cataloged.isSealed {
+			entries[owner] = cataloged.merge(entry)
 		}
 	}
-	s.account.Release(info.AllocatedBytes - vfs.BlockSize)
+	c.account.Release(info.AllocatedBytes - vfs.BlockSize)
 	if info.Size < vfs.BlockSize || parser.hasReadError { // A write of a whole block needs no read.
-		_ = s.disk.write(file, block, 0) // An I/O error is sticky.
+		_ = c.disk.write(file, block, 0) // An I/O error is sticky.
 	}
-	s.ends.file = file
+	c.ends.file = file
 }
 
-// recordEnd follows the update of the dataEnd of the lane's segment, and precedes the indexing of its new entries.
-func (l *lane) recordEnd() {
-	s, encoded := l.store, appendCatalogEntry(nil, l.writer.segment.salt, catalogEntry{isListed: true, dataEnd: l.writer.getEnd()})
-	if s.ends.file == nil || s.disk.write(s.ends.file, encoded, int64(l.id)*tombstoneSize) != nil {
-		s.ends.needsCatalog.Store(true)
+// recordEnd writes the end of the open segment owner into the slot of its lane. It follows Extend, and precedes the indexing of the new entries.
+func (c *Catalog) recordEnd(slot int, owner salt, dataEnd uint32) {
+	encoded := appendCatalogEntry(nil, owner, catalogEntry{isListed: true, dataEnd: dataEnd})
+	if c.ends.file == nil || c.disk.write(c.ends.file, encoded, int64(slot)*tombstoneSize) != nil {
+		c.ends.needsCatalog.Store(true)
 	}
-	s.ends.recordedCount.Add(1)
+	c.ends.recordedCount.Add(1)
 }
 
 // syncEnds returns once the next Open would report the loss of any copy that is indexed now. Concurrent calls share an fsync.
-func (s *Store) syncEnds() error {
-	ends := &s.ends
+func (c *Catalog) syncEnds() error {
+	ends := &c.ends
 	requiredCount := ends.recordedCount.Load()
-	if ends.durableCount.Load() >= requiredCount || !*s.options.SyncEnds {
+	if ends.durableCount.Load() >= requiredCount || !c.options.SyncEnds {
 		return nil
 	}
 	ends.mutex.Lock()
@@ -74,13 +74,13 @@ func (s *Store) syncEnds() error {
 	}
 	coveredCount := ends.recordedCount.Load()
 	if ends.needsCatalog.Swap(false) {
-		if err := s.FlushCatalog(); err != nil {
+		if err := c.FlushCatalog(); err != nil {
 			ends.needsCatalog.Store(true)
 			return err
 		}
 	}
 	if ends.file != nil {
-		if err := s.disk.sync(ends.file); err != nil {
+		if err := c.disk.sync(ends.file); err != nil {
 			return err
 		}
 	}

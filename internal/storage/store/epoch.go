@@ -49,22 +49,22 @@ func appendEpochs(buffer []byte, epochs ...logEpochID) []byte {
 }
 
 // startEpoch supersedes every other version of the log. Only Open calls it.
-func (s *Store) startEpoch() error {
+func (c *Catalog) startEpoch() error {
 	var random [8]byte
-	s.runtime.FillRandom(random[:])
+	c.runtime.FillRandom(random[:])
 	epoch := logEpochID(byteOrder.Uint64(random[:]))
-	if err := s.writeLogRecords(appendEpochs(appendEpochs(nil, epoch), s.epochs...)); err != nil {
+	if err := c.writeLogRecords(appendEpochs(appendEpochs(nil, epoch), c.epochs...)); err != nil {
 		return err
 	}
-	err := s.account.RetryToReclaim(func() error {
-		if len(s.epochs) == 0 {
-			return createEmptyFile(s.disk.fs, epoch.formatName())
+	err := c.account.RetryToReclaim(func() error {
+		if len(c.epochs) == 0 {
+			return createEmptyFile(c.disk.fs, epoch.formatName())
 		}
-		return s.disk.fs.Rename(s.epochs[0].formatName(), epoch.formatName())
+		return c.disk.fs.Rename(c.epochs[0].formatName(), epoch.formatName())
 	})
 	if err != nil {
 		return err
 	}
-	s.epochs = append(s.epochs, epoch)
-	return s.disk.syncDirectory()
+	c.epochs = append(c.epochs, epoch)
+	return c.disk.syncDirectory()
 }

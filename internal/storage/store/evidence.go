@@ -30,7 +30,7 @@ func (c DiskCheck) AwaitOtherWrite(timeout time.Duration) {
 func (c DiskCheck) Finish() error {
 	err := c.store.disk.fs.Confirm(c.ticket)
 	if err == nil {
-		err = c.store.syncEnds()
+		err = c.store.catalog.syncEnds()
 	}
 	return cmp.Or(c.store.GetFailure(), err, c.store.CheckDeviceReads())
 }

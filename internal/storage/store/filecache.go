@@ -16,16 +16,21 @@ type fileHandle struct {
 
 // fileCache keeps the most recently used segment files open.
 type fileCache struct {
-	fs       vfs.FS
+	disk     *disk
 	capacity int
 
-	mutex    sync.Mutex // protects the fields below, segment.handle, segment.isUncacheable and every fileHandle
-	segments list.List  // of *segment with a handle, most recently used first
+	mutex    sync.Mutex // protects the fields below, File.handle, File.isUncacheable and every fileHandle
+	segments list.List  // of *segmentFile with a handle, most recently used first
 	isClosed bool
 }
 
+// newFileCache returns a cache that keeps at most capacity idle files open.
+func newFileCache(device *disk, capacity int) *fileCache {
+	return &fileCache{disk: device, capacity: capacity}
+}
+
 // useFile calls use with the open file of owner.
-func (c *fileCache) useFile(owner *segment, use func(vfs.File) error) error {
+func (c *fileCache) useFile(owner *segmentFile, use func(vfs.File) error) error {
 	handle, err := c.acquire(owner)
 	if err != nil {
 		return err
@@ -34,7 +39,7 @@ func (c *fileCache) useFile(owner *segment, use func(vfs.File) error) error {
 	return use(handle.File)
 }
 
-func (c *fileCache) acquire(owner *segment) (*fileHandle, error) {
+func (c *fileCache) acquire(owner *segmentFile) (*fileHandle, error) {
 	c.mutex.Lock()
 	handle := owner.handle
 	if handle != nil {
@@ -45,7 +50,7 @@ func (c *fileCache) acquire(owner *segment) (*fileHandle, error) {
 	if handle != nil {
 		return handle, nil
 	}
-	file, err := c.fs.Open(owner.name)
+	file, err := c.disk.fs.Open(owner.name)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +65,7 @@ func (c *fileCache) acquire(owner *segment) (*fileHandle, error) {
 		owner.handle, handle.element = handle, c.segments.PushFront(owner)
 		handle.referenceCount++
 		if c.segments.Len() > c.capacity {
-			evicted = c.detach(c.segments.Back().Value.(*segment))
+			evicted = c.detach(c.segments.Back().Value.(*segmentFile))
 		}
 	}
 	c.mutex.Unlock()
@@ -69,7 +74,7 @@ func (c *fileCache) acquire(owner *segment) (*fileHandle, error) {
 }
 
 // detach takes the handle of owner, if any, out of the cache. The caller holds the mutex, and later releases the handle.
-func (c *fileCache) detach(owner *segment) *fileHandle {
+func (c *fileCache) detach(owner *segmentFile) *fileHandle {
 	handle := owner.handle
 	if handle != nil {
 		c.segments.Remove(handle.element)
@@ -92,7 +97,7 @@ func (c *fileCache) release(handle *fileHandle) {
 }
 
 // evict closes the file of owner once it has no user, and never caches it again. An unlinked file keeps its space while open.
-func (c *fileCache) evict(owner *segment) {
+func (c *fileCache) evict(owner *segmentFile) {
 	c.mutex.Lock()
 	owner.isUncacheable = true
 	handle := c.detach(owner)
@@ -105,7 +110,7 @@ func (c *fileCache) closeAll() {
 	c.mutex.Lock()
 	c.isClosed = true
 	for c.segments.Len() > 0 {
-		handles = append(handles, c.detach(c.segments.Front().Value.(*segment)))
+		handles = append(handles, c.detach(c.segments.Front().Value.(*segmentFile)))
 	}
 	c.mutex.Unlock()
 	for _, handle := range handles {

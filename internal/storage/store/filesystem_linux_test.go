@@ -25,9 +25,9 @@ func fillVolume(t *testing.T, volume *vfstest.Volume, options Options) (*Store, 
 	putConcurrently(t, s, records, 64)
 	if !options.ArrivalOrder { // The copies of a running sort would distort the free space.
 		waitUntil(t, func() bool {
-			s.mutex.RLock()
-			defer s.mutex.RUnlock()
-			return s.measureBacklog(kindArrival).bytes < s.index.bytes/2 && s.pendingRewriteBytes.Load() == 0
+			s.catalog.mutex.RLock()
+			defer s.catalog.mutex.RUnlock()
+			return measureUnsortedBytes(s) < s.catalog.getIndex().getBytes()/2 && s.compactor.getProgress().PendingRewriteBytes == 0
 		})
 	}
 	return s, sortRecords(records)
@@ -158,7 +158,7 @@ func TestOpenSegmentsKeepNoSpareBlocksOnXFS(t *testing.T) {
 	volume := vfstest.Mount(t, "xfs", 4<<30)
 	s := openRealStore(t, volume.Path, Options{ArrivalOrder: true})
 	putConcurrently(t, s, makeEqualRecords(1, 5, record.MaxSize), 1)
-	info, err := s.disk.fs.Stat(s.lanes[laneClientLarge].writer.segment.name) // Closing a descriptor would free the spare blocks.
+	info, err := s.disk.fs.Stat(s.lanes[laneClientLarge].target.name) // Closing a descriptor would free the spare blocks.
 	if requireNoError(t, err); info.AllocatedBytes > info.Size*101/100 {
 		t.Errorf("%d bytes allocated for an open segment of %d bytes, expected at most 1%% more", info.AllocatedBytes, info.Size)
 	}

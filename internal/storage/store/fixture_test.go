@@ -60,6 +60,16 @@ func measureStore(t *testing.T, fs *memfs.FS) int64 {
 	return clone.GetAllocatedBytes()
 }
 
+// measureUnsortedBytes returns the live bytes of the arrival segments.
+func measureUnsortedBytes(s *Store) (unsortedBytes int64) {
+	for _, current := range s.catalog.segments {
+		if current.kind == kindArrival {
+			unsortedBytes += current.getLiveBytes()
+		}
+	}
+	return unsortedBytes
+}
+
 // checkSpace requires a store at rest to have freed everything but its documented overhead, and to be charged for the rest.
 func checkSpace(t *testing.T, s *Store, fs *memfs.FS, capacityBytes int64) {
 	t.Helper()
@@ -67,14 +77,14 @@ func checkSpace(t *testing.T, s *Store, fs *memfs.FS, capacityBytes int64) {
 	if stats.UnreclaimedBytes != 0 {
 		t.Errorf("UnreclaimedBytes = %d at rest, expected 0", stats.UnreclaimedBytes)
 	}
-	liveBytes, chargedBytes := stats.RecordBytes+stats.RecordCount*getStoredBytes(0), s.log.chargedBytes+s.footerCacheBytes+measureSalvageFiles(fs)+2*vfs.BlockSize // with the probe and the ends file
+	liveBytes, chargedBytes := stats.RecordBytes+stats.RecordCount*getStoredBytes(0), 2*vfs.RoundUp(s.catalog.getLogSize())+s.recovery.footerCacheBytes+measureSalvageFiles(fs)+2*vfs.BlockSize // with the probe and the ends file
 	limit := liveBytes + liveBytes/wasteDivisor + 2*minCheckpointBytes
-	for _, current := range s.segments {
+	for _, current := range s.catalog.segments {
 		limit += edgeBytes * (2 + current.pinnedCount + int64(len(current.footerSpans)/4))
 		chargedBytes += current.chargedBytes
 	}
 	if allocatedBytes > limit {
-		t.Errorf("%d bytes allocated for %d live bytes in %d segments, expected at most %d", allocatedBytes, liveBytes, len(s.segments), limit)
+		t.Errorf("%d bytes allocated for %d live bytes in %d segments, expected at most %d", allocatedBytes, liveBytes, len(s.catalog.segments), limit)
 	}
 	// An open segment is charged for its footer in advance, and a failed footer may leave a block.
 	if slack := liveBytes/20 + 8*edgeBytes; chargedBytes < allocatedBytes-edgeBytes || chargedBytes > allocatedBytes+slack {
@@ -95,7 +105,13 @@ type fixture struct {
 	fs            *memfs.FS
 	options       Options
 	capacityBytes int64
+	// lacksHoles makes open use filesystemWithoutHoles.
+	lacksHoles bool
 }
+
+type filesystemWithoutHoles struct{ vfs.FS }
+
+func (filesystemWithoutHoles) CanPunchHoles() bool { return false }
 
 func runWithStore(t *testing.T, options Options, capacityBytes int64, body func(*fixture)) {
 	f := &fixture{t: t, scheduler: simsched.New(1), fs: memfs.New(1), options: options, capacityBytes: capacityBytes}
@@ -112,8 +128,12 @@ func (f *fixture) check(err error) { panicOnError(err) }
 func (f *fixture) open() error {
 	f.process = f.scheduler.NewProcess("store")
 	account, err := quota.Open(f.fs, f.capacityBytes)
+	var filesystem vfs.FS = f.fs
+	if f.lacksHoles {
+		filesystem = filesystemWithoutHoles{f.fs}
+	}
 	if err == nil {
-		f.Store, err = Open(f.process, f.fs, account, f.options)
+		f.Store, err = Open(f.process, filesystem, account, f.options)
 	}
 	return err
 }
@@ -130,6 +150,16 @@ func (f *fixture) restart() {
 	f.kill()
 	f.fs.Crash()
 	f.check(f.open())
+}
+
+func (f *fixture) reopenWithoutHoles() {
+	f.lacksHoles = true
+	f.restart()
+}
+
+func (f *fixture) forceCheckpoint() {
+	f.catalog.requestCheckpoint()
+	f.check(f.catalog.checkpointLog())
 }
 
 func (f *fixture) putEach(records []record.Record) {

@@ -31,35 +31,28 @@ type footerDropLimit struct {
 	delay time.Duration
 }
 
-// getFooterBytes returns the space that dropping the footer of g frees. The caller holds the mutex.
-func (g *segment) getFooterBytes() int64 {
-	footer := extentSet{}.append(extent{uint32(vfs.RoundUp(int64(g.dataEnd))), uint32(g.computeFileBytes())})
-	return footer.subtract(g.punched).getLength()
-}
-
 // replaceExhaustedReserve requests footer drops if the spare space is below minReserveBytes.
-func (s *Store) replaceExhaustedReserve() {
-	if s.account.MeasureSpare().TotalBytes < minReserveBytes {
-		s.requestFooterDrops()
+func (c *Compactor) replaceExhaustedReserve() {
+	if c.account.MeasureSpare().TotalBytes < minReserveBytes {
+		c.requestFooterDrops()
 	}
 }
 
 // requestFooterDrops has the reclaimer drop the footers that cost the least scanning.
-func (s *Store) requestFooterDrops() {
-	now := s.runtime.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isPunchUnsupported || now < s.footerDrops.dueAt { // Without holes a truncation may free nothing, and the ballast is larger.
+func (c *Compactor) requestFooterDrops() {
+	now := c.runtime.Now()
+	c.catalog.mutex.Lock()
+	defer c.catalog.mutex.Unlock()
+	if c.isPunchUnsupported || now < c.footerDrops.dueAt { // Without holes a truncation may free nothing, and the ballast is larger.
 		return
 	}
-	delay := min(max(2*s.footerDrops.delay, minFooterDropDelay), maxFooterDropDelay)
-	s.footerDrops = footerDropLimit{now.Add(delay), delay}
+	delay := min(max(2*c.footerDrops.delay, minFooterDropDelay), maxFooterDropDelay)
+	c.footerDrops = footerDropLimit{now.Add(delay), delay}
 	shares := map[*segment]float64{}
-	candidates := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool {
+	candidates := slices.DeleteFunc(slices.Clone(c.catalog.segments), func(g *segment) bool {
 		shares[g] = float64(g.getFooterBytes()) / float64(max(g.dataEnd, 1))
 		// Only its footer has the key of a damaged or unread entry.
-		isIntact := g.damagedCount+g.unverifiedCount == 0 && len(g.unreadable)+len(g.gaps.lost)+len(g.truncated.gaps.lost) == 0
-		return !g.cataloged.isSealed || g.drain != nil || g.salvage.isRestored || !isIntact || shares[g] == 0
+		return !g.cataloged.isSealed || c.getState(g).drain != nil || g.isRestored || !g.isIntact() || shares[g] == 0
 	})
 	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(shares[b], shares[a]) })
 	var totalBytes, freedBytes, scanBytes int64
@@ -70,37 +63,44 @@ func (s *Store) requestFooterDrops() {
 		if freedBytes >= min(footerDropBytes, totalBytes/2) || scanBytes >= maxScanBytes {
 			break
 		}
-		current.isFooterDropDue = true
+		c.editState(current).isFooterDropDue = true
 		freedBytes, scanBytes = freedBytes+current.getFooterBytes(), scanBytes+current.getLiveBytes()
 	}
-	s.reclaimSignal.Notify()
+	c.signals.Reclaim.Notify()
+}
+
+// hasRequestedFooterDrops reports whether RequestFooterDrops has had an effect since the latest removal. It never blocks.
+func (c *Compactor) hasRequestedFooterDrops() bool {
+	c.catalog.mutex.RLock()
+	defer c.catalog.mutex.RUnlock()
+	return c.footerDrops.delay > 0
 }
 
 // dropFooters drops the requested footers. Only the reclaimer calls it.
-func (s *Store) dropFooters() (err error) {
-	s.mutex.RLock()
-	due := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return !g.isFooterDropDue })
-	s.mutex.RUnlock()
+func (c *Compactor) dropFooters() (err error) {
+	c.catalog.mutex.RLock()
+	due := slices.DeleteFunc(slices.Clone(c.catalog.segments), func(g *segment) bool { return !c.getState(g).isFooterDropDue })
+	c.catalog.mutex.RUnlock()
 	for _, target := range due {
-		err = errors.Join(err, s.dropFooter(target))
-		s.mutex.Lock()
-		target.isFooterDropDue = false
-		s.mutex.Unlock()
+		err = errors.Join(err, c.dropFooter(target))
+		c.catalog.mutex.Lock()
+		c.editState(target).isFooterDropDue = false
+		c.catalog.mutex.Unlock()
 	}
 	return err
 }
 
 // dropFooter leaves the sealed segment target as a crash before its footer would, so it needs no fsync.
-func (s *Store) dropFooter(target *segment) error {
-	s.holeMutex.Lock()
-	defer s.holeMutex.Unlock()
-	if s.isStopping.Load() || s.checkLostData(target) != nil {
+func (c *Compactor) dropFooter(target *segment) error {
+	c.holeMutex.Lock()
+	defer c.holeMutex.Unlock()
+	if c.disk.isStopping() || c.recovery.checkLostData(target) != nil {
 		return nil
 	}
 	size := vfs.RoundUp(int64(target.dataEnd))
 	var info vfs.FileInfo
-	err := s.files.useFile(target, func(file vfs.File) (err error) {
-		if err = s.disk.modify(func() error { return file.Truncate(size) }); err == nil {
+	err := c.files.useFile(&target.segmentFile, func(file vfs.File) (err error) {
+		if err = c.disk.modify(func() error { return file.Truncate(size) }); err == nil {
 			info, err = file.Stat()
 		}
 		return err
@@ -108,14 +108,6 @@ func (s *Store) dropFooter(target *segment) error {
 	if err != nil {
 		return err
 	}
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	dead := computeDeadSpace(target.dead.extents, target.dataEnd, nil, false)
-	punched := target.punched.intersect(extentSet{{0, uint32(size)}})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	target.footerSpans, target.dead, target.stamp = nil, dead, info.ComputeStamp()
-	target.punched, target.punchedBytes = punched, punched.getLength()
-	s.setCharge(target, info.AllocatedBytes)
+	c.catalog.recordFooterDrop(target, info)
 	return nil
 }

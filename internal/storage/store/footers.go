@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -68,9 +69,9 @@ type footerReader struct {
 }
 
 // readFooterCache calls use with a reader of the cache.
-func (s *Store) readFooterCache(use func(*footerReader)) {
+func (r *Recovery) readFooterCache(use func(*footerReader)) {
 	reader := &footerReader{}
-	if file, err := s.disk.fs.Open(footerCacheName); err == nil {
+	if file, err := r.disk.fs.Open(footerCacheName); err == nil {
 		defer file.Close()
 		reader.input = bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), bufferSize)
 	}
@@ -94,113 +95,112 @@ func (r *footerReader) findFooter(owner salt) cachedFooter {
 	return r.current
 }
 
-// hasCacheableFooter reports whether the footer of g belongs in the cache. The caller holds the mutex.
-func (g *segment) hasCacheableFooter() bool {
-	if g.cataloged.isRecovered { // The complete file can have the same size, and this footer would hide its last entries.
-		return false
-	}
-	footerBytes := len(g.footerSpans) * vfs.BlockSize
-	return g.cataloged.isSealed && footerBytes > 0 && footerBytes <= maxCachedFooterBytes && g.getLiveBytes() > g.liveCount*minCachedRecordSize
-}
-
 // getObsoleteFooterBytes returns the size of the cache if over half of it is obsolete, and otherwise 0. The caller holds the mutex.
-func (s *Store) getObsoleteFooterBytes() int64 {
+func (r *Recovery) getObsoleteFooterBytes() int64 {
 	var neededBytes int64
-	for _, current := range s.segments {
-		neededBytes += current.cachedFooterBytes
+	for _, current := range r.catalog.segments {
+		neededBytes += r.cachedFooterBytes[current.id]
 	}
-	if s.footerCacheBytes <= vfs.RoundUp(2*neededBytes) {
+	if r.footerCacheBytes <= vfs.RoundUp(2*neededBytes) {
 		return 0
 	}
-	return s.footerCacheBytes
+	return r.footerCacheBytes
 }
 
-func (s *Store) dropObsoleteFooters() error {
-	s.mutex.RLock()
-	obsoleteBytes := s.getObsoleteFooterBytes()
-	s.mutex.RUnlock()
+func (r *Recovery) dropObsoleteFooters() error {
+	r.catalog.mutex.RLock()
+	obsoleteBytes := r.getObsoleteFooterBytes()
+	r.catalog.mutex.RUnlock()
 	if obsoleteBytes == 0 {
 		return nil
 	}
-	return s.removeFooterCache()
+	return r.removeFooterCache()
 }
 
-func (s *Store) removeFooterCache() error {
-	if err := s.disk.remove(footerCacheName); err != nil {
+func (r *Recovery) removeFooterCache() error {
+	if err := r.disk.remove(footerCacheName); err != nil {
 		return err
 	}
-	s.setCachedFooters(nil)
-	return s.disk.syncDirectory()
+	r.setCachedFooters(nil)
+	return r.disk.syncDirectory()
 }
 
 // setCachedFooters records that the cache now holds exactly the footers of cachedBytes.
-func (s *Store) setCachedFooters(cachedBytes map[*segment]int64) {
+func (r *Recovery) setCachedFooters(cachedBytes map[segmentID]int64) {
 	var totalBytes int64
 	for _, bytes := range cachedBytes {
 		totalBytes += bytes
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, current := range s.segments {
-		current.cachedFooterBytes = cachedBytes[current]
-	}
-	s.account.Release(s.footerCacheBytes - vfs.RoundUp(totalBytes))
-	s.footerCacheBytes = vfs.RoundUp(totalBytes)
+	r.catalog.mutex.Lock()
+	defer r.catalog.mutex.Unlock()
+	clear(r.cachedFooterBytes)
+	maps.Copy(r.cachedFooterBytes, cachedBytes)
+	r.account.Release(r.footerCacheBytes - vfs.RoundUp(totalBytes))
+	r.footerCacheBytes = vfs.RoundUp(totalBytes)
 }
 
 // cacheFooters rewrites the cache if it lacks many footers and fits maxBytes. Only the rewriter calls it.
-func (s *Store) cacheFooters(maxBytes int64) error {
+func (r *Recovery) cacheFooters(maxBytes int64) error {
 	var cacheable []*segment
 	var uncachedCount int
 	var totalBytes int64
-	s.mutex.RLock()
-	for _, current := range s.segments {
-		if !current.hasCacheableFooter() {
+	r.catalog.mutex.RLock()
+	for _, current := range r.catalog.segments {
+		if !hasCacheableFooter(current) {
 			continue
 		}
 		cacheable, totalBytes = append(cacheable, current), totalBytes+cachedFooterHeaderSize+int64(len(current.footerSpans))*vfs.BlockSize
-		if current.cachedFooterBytes == 0 {
+		if r.cachedFooterBytes[current.id] == 0 {
 			uncachedCount++
 		}
 	}
-	s.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	if uncachedCount < max(minUncachedCount, len(cacheable)/minUncachedCount) || totalBytes > maxBytes {
 		return nil
 	}
 	slices.SortFunc(cacheable, func(a, b *segment) int { return cmp.Compare(a.salt, b.salt) })
-	var cachedBytes map[*segment]int64
-	file, err := s.replaceFile(quota.PriorityReserve, footerCacheName, totalBytes, func(file vfs.File) (err error) {
-		s.readFooterCache(func(previous *footerReader) { cachedBytes, err = s.copyFooters(file, cacheable, previous) })
+	var cachedBytes map[segmentID]int64
+	file, err := r.disk.replaceFile(quota.PriorityReserve, footerCacheName, totalBytes, func(file vfs.File) (err error) {
+		r.readFooterCache(func(previous *footerReader) { cachedBytes, err = r.copyFooters(file, cacheable, previous) })
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	s.setCachedFooters(cachedBytes)
+	r.setCachedFooters(cachedBytes)
 	return file.Close()
 }
 
 // copyFooters writes the footers of the sealed segments to output, each from previous if that has it, and returns the space of each.
-func (s *Store) copyFooters(output vfs.File, segments []*segment, previous *footerReader) (map[*segment]int64, error) {
+func (r *Recovery) copyFooters(output vfs.File, segments []*segment, previous *footerReader) (map[segmentID]int64, error) {
 	var offset int64
-	cachedBytes := map[*segment]int64{}
+	cachedBytes := map[segmentID]int64{}
 	for _, current := range segments {
-		s.mutex.RLock()
+		r.catalog.mutex.RLock()
 		size := current.computeFileBytes()
-		s.mutex.RUnlock()
+		r.catalog.mutex.RUnlock()
 		footer := previous.findFooter(current.salt)
 		if !footer.matchesFile(size) {
 			footer = cachedFooter{salt: current.salt, offset: vfs.RoundUp(int64(current.dataEnd))}
 			footer.content = make([]byte, size-footer.offset)
-			if _, err := s.readAt(current, footer.content, extent{uint32(footer.offset), uint32(size)}, checkCRC); err != nil {
+			if _, err := r.files.readAt(&current.segmentFile, footer.content, extent{uint32(footer.offset), uint32(size)}, checkCRC); err != nil {
 				footer.content = nil
 			}
 		}
 		encoded := footer.encode()
-		if err := cmp.Or(s.checkWritable(), s.disk.write(output, encoded, offset)); err != nil {
+		if err := cmp.Or(r.disk.checkWritable(), r.disk.write(output, encoded, offset)); err != nil {
 			return nil, err
 		}
-		cachedBytes[current], offset = int64(len(encoded)), offset+int64(len(encoded))
+		cachedBytes[current.id], offset = int64(len(encoded)), offset+int64(len(encoded))
 	}
 	return cachedBytes, nil
+}
+
+// hasCacheableFooter reports whether the footer of g belongs in the cache. The caller holds the mutex.
+func hasCacheableFooter(g *segment) bool {
+	if g.cataloged.isRecovered { // The complete file can have the same size, and this footer would hide its last entries.
+		return false
+	}
+	footerBytes := len(g.footerSpans) * vfs.BlockSize
+	return g.cataloged.isSealed && footerBytes > 0 && footerBytes <= maxCachedFooterBytes && g.getLiveBytes() > g.liveCount*minCachedRecordSize
 }

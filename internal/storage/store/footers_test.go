@@ -40,11 +40,11 @@ func TestFooterCacheHidesNoTruncation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFooterCache(t, func(f *fixture, records []record.Record) {
 				key := records[1].Key
-				entry, owner := f.findCopy(key)
+				entry, owner := f.catalog.findCopy(key)
 				size := int64(entry.offset)
 				if isWithinEntry {
 					key, size = records[0].Key, vfs.BlockSize
-					_, owner = f.findCopy(key)
+					_, owner = f.catalog.findCopy(key)
 				}
 				f.kill()
 				f.truncateFile(owner.name, size)
@@ -59,7 +59,7 @@ func TestFooterCacheHidesNoTruncation(t *testing.T) {
 
 func TestNewFooterRemovesTheFooterCache(t *testing.T) {
 	runWithFooterCache(t, func(f *fixture, records []record.Record) {
-		_, owner := f.findCopy(records[0].Key)
+		_, owner := f.catalog.findCopy(records[0].Key)
 		f.kill()
 		f.truncateFile(owner.name, int64(owner.dataEnd))
 		f.check(f.open())

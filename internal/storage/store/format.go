@@ -15,19 +15,6 @@ import (
 )
 
 const (
-	directoryName = "store"
-	// The format version is the name of an empty file, so that no damaged byte can alter it.
-	formatPrefix  = "format-"
-	formatVersion = 4
-	// stampedVersion is the first format with stamps, epochs, the mirror and the ends file.
-	stampedVersion = 4
-	// gaplessVersion is the format without gap records, which Open upgrades.
-	gaplessVersion = 2
-	// uncatalogedVersion is the format without a catalog, which Open upgrades.
-	uncatalogedVersion = 1
-	tombstoneLogName   = directoryName + "/tombstones"
-	probeName          = directoryName + "/probe"
-	temporarySuffix    = ".tmp"
 
 	// An entry is checksum (8 bytes), size (4), CRC-32C of the data (4), key, data.
 	entryHeaderSize = 16 + record.KeySize
@@ -37,8 +24,8 @@ const (
 	// A footer item is key, offset (4 bytes), size (4).
 	footerItemSize      = record.KeySize + 8
 	footerItemsPerBlock = (vfs.BlockSize - footerHeaderSize) / footerItemSize
-	// A tombstone is checksum (8 bytes), salt (8), start (4), end (4). The other log records have the same size.
-	tombstoneSize = 24
+	// edgeBytes is the most that rounding both ends of an extent to blocks adds.
+	edgeBytes = 2 * vfs.BlockSize
 	// maxFileSize keeps every offset, rounded up to a block, within 32 bits.
 	maxFileSize = 1<<32 - vfs.BlockSize
 )
@@ -72,12 +59,6 @@ func parseSegmentName(name string) (salt, segmentKind, bool) {
 	kind := segmentKind(extension)
 	isKnown := kind == kindArrival || kind == kindBulk || kind == kindSorted
 	return salt(value), kind, isKnown && formatSegmentName(salt(value), kind) == name
-}
-
-// IsSegmentName reports whether name, relative to the data directory, is that of a segment. Open syncs those that need it.
-func IsSegmentName(name string) bool {
-	_, _, isSegment := parseSegmentName(name)
-	return isSegment
 }
 
 // computeChecksum returns the checksum that belongs in the first 8 bytes of structure, which lies at offset.
@@ -174,3 +155,15 @@ func appendFooterItems(entries []indexEntry, block []byte, dataEnd uint32) []ind
 
 // segmentID identifies a segment in memory. It is never reused within a process.
 type segmentID uint32
+
+// segmentFile identifies a segment. Its exported fields are constant once the catalog lists it.
+type segmentFile struct {
+	id   segmentID
+	salt salt
+	kind segmentKind
+	name string
+
+	// FileCache.mutex protects handle and isUncacheable.
+	handle        *fileHandle
+	isUncacheable bool
+}

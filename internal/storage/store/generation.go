@@ -34,25 +34,25 @@ func (g generationsByID) selectAncestors(minGeneration uint64) (ancestors []uint
 
 // GetGeneration returns the durable generation, which only increases. After FlushCatalog, a store that Open accepts with that Options.MinGeneration
 // has every record that was indexed before the call and not removed since, or reports a loss. It never blocks.
-func (s *Store) GetGeneration() uint64 { return s.generation.Load() }
+func (c *Catalog) GetGeneration() uint64 { return c.generation.Load() }
 
 // getNextGeneration returns the generation for a write of the catalog. The caller holds the mutex of the log.
-func (s *Store) getNextGeneration() uint64 {
-	return (s.GetGeneration()>>32+1)<<32 | uint64(s.openID)
+func (c *Catalog) getNextGeneration() uint64 {
+	return (c.GetGeneration()>>32+1)<<32 | uint64(c.openID)
 }
 
 // checkGeneration adopts the latest generation of log, and records a loss unless log includes Options.MinGeneration.
-func (s *Store) checkGeneration(log logContent) {
+func (c *Catalog) checkGeneration(log logContent) {
 	// The ID must differ even if the disk and the clock are rolled back.
 	var id [4]byte
-	s.runtime.FillRandom(id[:])
-	s.openID, s.ancestors = binary.BigEndian.Uint32(id[:]), log.generations.selectAncestors(s.options.MinGeneration)
-	if len(s.ancestors) > 0 {
-		s.generation.Store(slices.Max(s.ancestors))
+	c.runtime.FillRandom(id[:])
+	c.openID, c.ancestors = binary.BigEndian.Uint32(id[:]), log.generations.selectAncestors(c.options.MinGeneration)
+	if len(c.ancestors) > 0 {
+		c.generation.Store(slices.Max(c.ancestors))
 	}
-	if !log.generations.includes(s.options.MinGeneration) {
-		s.addLoss(fmt.Sprintf("%s is older than the rest of the data directory, or from another store: it has %d changes, and does not include change %d of the expected store",
-			tombstoneLogName, s.GetGeneration()>>32, s.options.MinGeneration>>32))
+	if !log.generations.includes(c.options.MinGeneration) {
+		c.addLoss(fmt.Sprintf("%s is older than the rest of the data directory, or from another store: it has %d changes, and does not include change %d of the expected store",
+			tombstoneLogName, c.GetGeneration()>>32, c.options.MinGeneration>>32))
 	}
 }
 

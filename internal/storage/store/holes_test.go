@@ -21,7 +21,9 @@ type restoration struct {
 
 func removeLog(f *fixture) { f.removeFile(tombstoneLogName) }
 
-func removeLastTombstone(f *fixture) { f.truncateFile(tombstoneLogName, f.log.size-tombstoneSize) }
+func removeLastTombstone(f *fixture) {
+	f.truncateFile(tombstoneLogName, f.catalog.getLogSize()-tombstoneSize)
+}
 
 // start opens the store, and returns a function that reports whether it lists the punched record as intact.
 func (r restoration) start(f *fixture) (isListed func() bool) {
@@ -50,7 +52,7 @@ func (r restoration) start(f *fixture) (isListed func() bool) {
 func TestPunchedRecordsAreNoCopies(t *testing.T) {
 	for name, plan := range map[string]restoration{
 		"holes kept":        {damage: removeLog},
-		"tombstone damaged": {damage: func(f *fixture) { f.flipByte(tombstoneLogName, f.log.size-1) }, fillsHoles: true},
+		"tombstone damaged": {damage: func(f *fixture) { f.flipByte(tombstoneLogName, f.catalog.getLogSize()-1) }, fillsHoles: true},
 		"older log":         {damage: removeLastTombstone},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -87,7 +89,7 @@ func TestLargeCopiedStoreCountsOnlyVerifiedRecords(t *testing.T) {
 		records := sortRecords(makeEqualRecords(1, 200, 100_000))
 		last := records[len(records)-1:]
 		f.putEach(records)
-		entry, owner := f.findCopy(last[0].Key)
+		entry, owner := f.catalog.findCopy(last[0].Key)
 		f.check(f.Close())
 		f.kill()
 		for _, name := range f.listSegments() {

@@ -17,12 +17,6 @@ const (
 	rebalanceWidth     = 4
 	maxRebalancedCount = pageCapacity * 31 / 32
 	minPageCount       = pageCapacity / 4
-
-	damagedFlag = 1 << 31
-	// unverifiedFlag marks a copy that only the footer of a replaced or modified file vouches for.
-	unverifiedFlag = 1 << 30
-	// largeRecordSize is the size from which a record has its own lane, and is worth a hole of its own.
-	largeRecordSize = 64 << 10
 )
 
 func sortByKey(entries []indexEntry) {
@@ -43,6 +37,14 @@ type page struct {
 
 func (p *page) getEntries() []indexEntry { return p.entries[:p.count] }
 
+// indexReader is the part of an Index that does not modify it. Its callers must not modify the visited entries.
+type indexReader interface {
+	getCount() int64
+	getBytes() int64
+	visitRange(bounds record.Range, visit func(*indexEntry) bool)
+	computeRanks() byteRanks
+}
+
 // index maps keys to locations, in ascending pages of which none is empty. It is not safe for concurrent use.
 type index struct {
 	pages        []page
@@ -50,6 +52,13 @@ type index struct {
 	scratch      []indexEntry
 }
 
+// getCount returns the number of entries.
+func (x *index) getCount() int64 { return x.count }
+
+// getBytes returns the sum of the record sizes.
+func (x *index) getBytes() int64 { return x.bytes }
+
+// getPrefix returns the first 8 bytes of key, whose order is that of the keys.
 func getPrefix(key *record.Key) uint64 { return binary.BigEndian.Uint64(key[:]) }
 
 // makePrefixKey returns the lowest key that has prefix.

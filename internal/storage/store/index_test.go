@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,7 @@ func TestIndexMatchesMap(t *testing.T) {
 	var actual index
 	expected := map[record.Key]indexEntry{}
 	for step := range 200_000 {
-		entry := indexEntry{drawKey(), location{sizeAndFlags: random.Uint32N(record.MaxSize + 1)}}
+		entry := indexEntry{drawKey(), newLocation(0, 0, random.Uint32N(record.MaxSize+1))}
 		old, isPresent := expected[entry.key]
 		var previous indexEntry
 		var wasPresent bool
@@ -54,14 +55,29 @@ func TestIndexMatchesMap(t *testing.T) {
 }
 
 func TestIndexPagesStayFull(t *testing.T) {
-	records := makeEqualRecords(1, 100_000, 8)
-	for name, ordered := range map[string][]record.Record{"random": records, "ascending": sortRecords(records)} {
+	keys := make([]record.Key, 100_000)
+	for position := range keys {
+		keys[position] = record.ComputeKey(binary.BigEndian.AppendUint64(nil, uint64(position)))
+	}
+	for name, ordered := range map[string][]record.Key{"random": keys, "ascending": slices.SortedFunc(slices.Values(keys), record.Key.Compare)} {
 		var actual index
-		for _, current := range ordered {
-			actual.put(indexEntry{key: current.Key})
+		for _, key := range ordered {
+			actual.put(indexEntry{key: key})
 		}
-		if bytesPerRecord := len(actual.pages) * 16384 / len(records); bytesPerRecord > 56 {
+		if bytesPerRecord := len(actual.pages) * 16384 / len(keys); bytesPerRecord > 56 {
 			t.Errorf("%s order takes %d bytes per record, expected at most 56", name, bytesPerRecord)
 		}
 	}
+}
+
+// BenchmarkIndexInsert inserts in random order, the worst case for Open.
+func BenchmarkIndexInsert(b *testing.B) {
+	var filled index
+	random := rand.New(rand.NewPCG(1, 1))
+	for b.Loop() {
+		var entry indexEntry
+		binary.LittleEndian.PutUint64(entry.key[:], random.Uint64())
+		filled.put(entry)
+	}
+	b.ReportMetric(float64(len(filled.pages)*16384)/float64(filled.count), "B/record")
 }

@@ -34,59 +34,55 @@ func (job *rewriteJob) shouldYield() bool { return !job.isCompaction && !job.isO
 
 // startJob completes job for the first of its sources that fit maxBytes, or for the end of the first.
 // A job frees its sources only when it ends, so all of its output must fit.
-func (s *Store) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
+func (c *Compactor) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 	count, bytes := 0, int64(0)
 	for ; count < len(job.sources); count++ {
 		source := job.sources[count]
-		s.mutex.RLock()
-		owner := source.lane
+		c.catalog.mutex.RLock()
+		seal := source.seal
 		if bytes += source.smallBytes; !job.skipsLarge {
 			bytes += source.largeBytes
 		}
-		s.mutex.RUnlock()
+		c.catalog.mutex.RUnlock()
 		if count > 0 && bytes > maxBytes {
 			break
 		}
-		if owner != nil {
-			owner.seal()
+		if seal != nil {
+			seal()
 		}
 	}
 	job.sources = job.sources[:count]
-	s.mutex.RLock()
-	var union segment
-	for _, source := range job.sources {
-		union.includeKey(source.bounds.First)
-		union.includeKey(source.bounds.Last)
-	}
-	s.mutex.RUnlock()
-	if job.remaining = union.bounds; count == 1 && bytes > maxBytes {
-		job.minOffset = s.findTailOffset(job, maxBytes)
+	c.catalog.mutex.RLock()
+	job.remaining = joinBounds(job.sources)
+	c.catalog.mutex.RUnlock()
+	if count == 1 && bytes > maxBytes {
+		job.minOffset = c.findTailOffset(job, maxBytes)
 	}
 	return job
 }
 
 // endJob leaves the dead space of the sources to the reclaimer.
-func (s *Store) endJob(job *rewriteJob) {
-	s.updateInBatches(len(job.sources), func(index int) {
+func (c *Compactor) endJob(job *rewriteJob) {
+	c.catalog.updateInBatches(len(job.sources), func(index int) {
 		if source := job.sources[index]; !source.isDead() {
-			source.drain = nil
+			c.editState(source).drain = nil
 		}
 		if !job.isCompaction {
-			s.movedCopies = nil
+			c.movedCopies = nil
 		}
 	})
-	s.reclaimSignal.Notify()
+	c.signals.Reclaim.Notify()
 }
 
 // scanJob calls visit for each entry that job has yet to move, in key order, until it returns false.
-func (s *Store) scanJob(job *rewriteJob, visit func(*indexEntry) bool) {
+func (c *Compactor) scanJob(job *rewriteJob, visit func(*indexEntry) bool) {
 	byID := func(a, b *segment) int { return cmp.Compare(a.id, b.id) }
 	firstID := slices.MinFunc(job.sources, byID).id
 	isSource := make([]bool, slices.MaxFunc(job.sources, byID).id-firstID+1)
 	for _, source := range job.sources {
 		isSource[source.id-firstID] = true
 	}
-	s.scanIndex(job.remaining, func(entry *indexEntry) bool {
+	c.catalog.scanIndex(job.remaining, func(entry *indexEntry) bool {
 		index := int(entry.segment - firstID)
 		isSkipped := index >= len(isSource) || !isSource[index] || entry.isDamaged() || entry.offset < job.minOffset || job.skipsLarge && entry.isLarge()
 		return isSkipped || visit(entry)
@@ -94,9 +90,9 @@ func (s *Store) scanJob(job *rewriteJob, visit func(*indexEntry) bool) {
 }
 
 // findTailOffset returns the offset from which the only source of job holds about maxBytes to move.
-func (s *Store) findTailOffset(job *rewriteJob, maxBytes int64) uint32 {
+func (c *Compactor) findTailOffset(job *rewriteJob, maxBytes int64) uint32 {
 	var entries []indexEntry
-	s.scanJob(job, func(entry *indexEntry) bool {
+	c.scanJob(job, func(entry *indexEntry) bool {
 		entries = append(entries, *entry)
 		return true
 	})
@@ -126,13 +122,13 @@ func countWithLeastPadding(entries []indexEntry) (bestCount int) {
 // selectEntries returns the entries of the next output of job, and whether the job ends with them.
 // An output ends with its region, unless both are so small that another file would be a notable overhead.
 // A compaction of small records ignores regions, because pruning waits for the three fsyncs of each file.
-func (s *Store) selectEntries(job *rewriteJob) (entries []indexEntry, isFinished bool) {
+func (c *Compactor) selectEntries(job *rewriteJob) (entries []indexEntry, isFinished bool) {
 	var bytes int64
 	var current region
 	isFinished = true
-	s.scanJob(job, func(entry *indexEntry) bool {
+	c.scanJob(job, func(entry *indexEntry) bool {
 		isNewRegion := len(entries) == 0 || entry.key.Compare(current.keys.Last) > 0
-		isWorthFile := bytes >= s.options.getMinSortBytes()/2 || current.getBytes() >= s.options.getSeekBytes()
+		isWorthFile := bytes >= c.options.getMinSortBytes()/2 || current.getBytes() >= c.options.getSeekBytes()
 		if bytes >= job.outputBytes || isNewRegion && isWorthFile && !job.skipsLarge {
 			job.remaining.First, isFinished = entry.key, false
 			return false

@@ -47,8 +47,9 @@ type lane struct {
 	kind  segmentKind
 	// prefillBytes is that of the lane's writers.
 	prefillBytes int64
-	// writer is nil without an open segment. It belongs to the request at the head of the queue.
+	// writer appends to target, and is nil without an open segment. Both belong to the request at the head of the queue.
 	writer *segmentWriter
+	target *segment
 
 	mutex sync.Mutex // protects queue
 	queue []*laneRequest
@@ -97,7 +98,7 @@ func (l *lane) submit(request *laneRequest) error {
 			l.store.account.Release(member.storedBytes)
 		}
 	} else if hasUpload {
-		err = l.store.syncEnds() // It overlaps the commit of the next group.
+		err = l.store.catalog.syncEnds() // It overlaps the commit of the next group.
 	}
 	for _, follower := range group[1:] {
 		follower.isDone, follower.err = true, err
@@ -127,7 +128,7 @@ func (l *lane) commitGroup(group []*laneRequest) (err error) {
 
 func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull bool, err error) {
 	s := l.store
-	if err = s.checkRunning(); err == nil && l.writer == nil {
+	if err = s.disk.checkRunning(); err == nil && l.writer == nil {
 		err = l.openSegment()
 	}
 	if err == nil {
@@ -136,39 +137,29 @@ func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull
 	if err != nil {
 		return false, err
 	}
-	target, entries, now := l.writer.segment, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
-	s.mutex.Lock()
-	followsPause := target.dataEnd == 0 || now.Sub(target.lastWriteAt) >= idleTimeout/2
-	target.dataEnd, target.lastWriteAt = l.writer.getEnd(), now
-	target.chargedBytes += storedBytes
-	s.mutex.Unlock()
-	l.recordEnd()
-	s.updateInBatches(len(entries), func(index int) {
-		if replaced, isReplacement := s.indexCopy(entries[index]); isReplacement {
-			s.discardCopy(replaced.location)
-		}
-	})
+	target, entries, now := l.target, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
+	s.catalog.mutex.Lock()
+	followsPause := s.compactor.recordAppend(target, now)
+	target.extend(l.writer.getEnd(), storedBytes)
+	s.catalog.mutex.Unlock()
+	s.catalog.recordEnd(int(l.id), target.salt, l.writer.getEnd())
+	s.catalog.indexDurableCopies(entries)
 
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.rewriteCreditBytes += int64(rewritesPerWrite * float64(storedBytes))
-	if followsPause {
-		s.rewriteSignal.Notify()
-	}
+	s.catalog.mutex.Lock()
+	defer s.catalog.mutex.Unlock()
+	s.compactor.recordWrite(l.kind, storedBytes, now, followsPause)
 	// Open scans the unsealed segments, so their size follows that of the store.
 	unitBytes := s.options.SegmentBytes
-	maxBytes := min(max(s.index.bytes/256, unitBytes), 8*unitBytes)
+	maxBytes := min(max(s.catalog.getIndex().getBytes()/256, unitBytes), 8*unitBytes)
 	if l.kind == kindBulk {
-		s.activity.recordTransfer(now)
 		return int64(target.dataEnd) >= max(maxBytes, 4*unitBytes), nil
 	}
-	s.activity.recordUpload(now, storedBytes, s.options.getBurstBytes())
 	return target.smallBytes >= unitBytes || int64(target.dataEnd) >= max(maxBytes, 8*storedBytes), nil
 }
 
 func (l *lane) openSegment() error {
 	s := l.store
-	created := s.drawSegment(l.kind)
+	created := s.catalog.drawSegment(l.kind, edgeBytes+l.prefillBytes) // The data and the footer are each rounded up to a block.
 	file, err := s.disk.create(created.name)
 	if err != nil {
 		return err
@@ -177,14 +168,9 @@ func (l *lane) openSegment() error {
 		_ = file.Close() // The next Open removes the empty file.
 		return err
 	}
-	// The data and the footer are each rounded up to a block.
-	created.state, created.lane, created.chargedBytes = stateAppending, l, edgeBytes+l.prefillBytes
-	s.account.Release(-created.chargedBytes)
-	s.mutex.Lock()
-	s.addSegment(created)
-	s.mutex.Unlock()
-	l.writer = &segmentWriter{disk: s.disk, file: file, segment: created, prefillBytes: l.prefillBytes}
-	if err := s.FlushCatalog(); err != nil {
+	s.catalog.addOpenSegment(created, l.seal)
+	l.target, l.writer = created, &segmentWriter{disk: s.disk, file: file, segment: &created.segmentFile, prefillBytes: l.prefillBytes}
+	if err := s.catalog.FlushCatalog(); err != nil {
 		l.sealSegment()
 		return err
 	}
@@ -192,19 +178,13 @@ func (l *lane) openSegment() error {
 }
 
 func (l *lane) sealSegment() {
-	s, sealed := l.store, l.writer.segment
-	s.mutex.RLock()
+	s, sealed := l.store, l.target
+	s.catalog.mutex.RLock()
 	dead := sealed.dead.extents
-	s.mutex.RUnlock()
+	s.catalog.mutex.RUnlock()
 	spans, err := l.writer.writeFooter(dead) // A failure other than a full disk is sticky, and the entries are durable anyway.
 	info, _ := l.writer.file.Stat()          // A wrong stamp only costs a verification.
 	_ = l.writer.file.Close()
-	l.writer = nil
-	s.mutex.Lock()
-	sealed.state, sealed.lane, sealed.footerSpans, sealed.stamp = stateSealed, nil, spans, info.ComputeStamp()
-	if err == nil {
-		s.setCharge(sealed, sealed.computeFileBytes()-sealed.punchedBytes)
-	}
-	s.mutex.Unlock()
-	s.notifyTasks()
+	l.target, l.writer = nil, nil
+	s.catalog.recordSeal(sealed, spans, info.ComputeStamp(), err == nil)
 }

@@ -52,7 +52,7 @@ type segmentCost struct {
 // layout derives file boundaries and merges from the index. It performs no I/O, and its methods need the store's mutex,
 // except for findRegion.
 type layout struct {
-	options     Options
+	options     compactionOptions
 	ranks       byteRanks
 	windowBytes int64
 	// segmentBytes is the size of a full sorted segment.
@@ -62,19 +62,19 @@ type layout struct {
 }
 
 // getRemovalBytes returns the expected size of a removed range. The caller holds the mutex, as for every function below.
-func (s *Store) getRemovalBytes() int64 {
-	return s.index.bytes / int64(removalsPerRange*max(1, len(s.ranges.retained)))
+func (c *Compactor) getRemovalBytes() int64 {
+	return c.catalog.getIndex().getBytes() / int64(removalsPerRange*max(1, len(c.ranges.retained)))
 }
 
-func (s *Store) getWindowBytes() int64 {
-	bytes := min(s.getRemovalBytes(), maxWindowRecordCount*s.index.bytes/max(1, s.index.count))
-	return min(max(bytes, 2*s.options.SegmentBytes), 32*s.options.SegmentBytes)
+func (c *Compactor) getWindowBytes() int64 {
+	bytes := min(c.getRemovalBytes(), maxWindowRecordCount*c.catalog.getIndex().getBytes()/max(1, c.catalog.getIndex().getCount()))
+	return min(max(bytes, 2*c.options.SegmentBytes), 32*c.options.SegmentBytes)
 }
 
-func (s *Store) buildLayout() *layout {
-	l := &layout{options: s.options, ranks: s.index.computeRanks(), windowBytes: s.getWindowBytes()}
-	l.segmentBytes = min(max(s.getRemovalBytes()/16, 4*s.options.SegmentBytes), 16*s.options.SegmentBytes)
-	for _, partition := range s.ranges.listPartitions() {
+func (c *Compactor) buildLayout() *layout {
+	l := &layout{options: c.options, ranks: c.catalog.getIndex().computeRanks(), windowBytes: c.getWindowBytes()}
+	l.segmentBytes = min(max(c.getRemovalBytes()/16, 4*c.options.SegmentBytes), 16*c.options.SegmentBytes)
+	for _, partition := range c.ranges.listPartitions() {
 		l.addRegions(partition)
 	}
 	return l

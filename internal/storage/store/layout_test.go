@@ -172,8 +172,8 @@ func TestFullStoreMigratesAcrossPowerLosses(t *testing.T) {
 			f.sleep(time.Hour)
 			f.checkContent(slices.Concat(records, uploads))
 			checkSpace(t, f.Store, f.fs, f.capacityBytes)
-			if unsortedBytes := f.measureBacklog(kindArrival).bytes; unsortedBytes > f.index.bytes/2 || len(f.ListLosses()) > 0 {
-				t.Errorf("%d of %d bytes are unsorted with the losses %q, expected under half and none", unsortedBytes, f.index.bytes, f.ListLosses())
+			if unsortedBytes := measureUnsortedBytes(f.Store); unsortedBytes > f.catalog.getIndex().getBytes()/2 || len(f.ListLosses()) > 0 {
+				t.Errorf("%d of %d bytes are unsorted with the losses %q, expected under half and none", unsortedBytes, f.catalog.getIndex().getBytes(), f.ListLosses())
 			}
 		})
 	}
@@ -186,7 +186,7 @@ func TestSortStartsWithinThePauseAfterTheLastWrite(t *testing.T) {
 			f.putEach([]record.Record{uploaded})
 			f.sleep(10 * time.Millisecond)
 		}
-		if f.sleep(idleTimeout); f.measureBacklog(kindArrival).bytes > 0 {
+		if f.sleep(idleTimeout); measureUnsortedBytes(f.Store) > 0 {
 			t.Errorf("two open segments are unsorted %v after the last write, expected a sort", idleTimeout)
 		}
 	})
@@ -275,7 +275,7 @@ func TestSortWithoutSpaceIsNotPending(t *testing.T) {
 			t.Errorf("PendingRewriteBytes = %d while no file can be created, expected 0", f.GetStats().PendingRewriteBytes)
 		}
 		f.fs.SetInterceptor(nil)
-		if f.sleep(diskBudgetLifetime); f.measureBacklog(kindArrival).bytes > 0 {
+		if f.sleep(diskBudgetLifetime); measureUnsortedBytes(f.Store) > 0 {
 			t.Errorf("records are unsorted %v after space became available, expected a sort", diskBudgetLifetime)
 		}
 	})
@@ -299,7 +299,7 @@ func TestCompactionWithoutHolesWaitsForTheLastStepOfAJoin(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 				records := sortRecords(makeEqualRecords(1, 30, 100_000))
-				f.isPunchUnsupported = true
+				f.reopenWithoutHoles()
 				f.putEach(records)
 				f.sleep(settleTime)
 				f.SetFutureRanges(func() record.RangeSet { return record.RangeSet{record.Span(getKeys(records[10:])...)} })

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
@@ -16,67 +15,43 @@ const listBatchCount = 8192
 // ListIntactKeys calls visit, in ascending order, with each key in the store of filesystem whose bytes have that SHA-256.
 // It modifies nothing, and stops at the first error of visit. A data directory without a store has no keys.
 func ListIntactKeys(filesystem vfs.FS, visit func(record.Key) error) error {
-	return loadReadOnly(filesystem, func(loader *segmentLoader) error {
-		loader.resolveDuplicates()
-		return loader.visitIntactKeys(visit)
+	return inspectStore(filesystem, func(s *Store, inspection *inspection) error {
+		inspection.resolveDuplicateCopies()
+		return s.visitIntactKeys(visit)
 	})
 }
 
 // CountDuplicates returns, for each key with several intact copies that no tombstone covers, their number less one. It modifies nothing.
 func CountDuplicates(filesystem vfs.FS) (map[record.Key]int, error) {
 	counts := map[record.Key]int{}
-	return counts, loadReadOnly(filesystem, func(loader *segmentLoader) error {
-		copies, hasIntactCopy := map[location]indexEntry{}, map[record.Key]bool{}
-		for _, displaced := range loader.duplicates {
-			indexed, _ := loader.findCopy(displaced.key)
-			copies[indexed.location], copies[displaced.location] = indexed, displaced
-		}
-		for _, entry := range copies {
-			if _, err := loader.readCopy(loader.getSegment(entry.segment), entry, checkHash); err == nil && hasIntactCopy[entry.key] {
-				counts[entry.key]++
-			} else if err == nil {
-				hasIntactCopy[entry.key] = true
-			}
-		}
+	err := inspectStore(filesystem, func(_ *Store, inspection *inspection) error {
+		counts = inspection.countDuplicates()
 		return nil
 	})
+	return counts, err
 }
 
-// loadReadOnly calls inspect, unless filesystem has no store, with a loader that has indexed every segment.
-func loadReadOnly(filesystem vfs.FS, inspect func(*segmentLoader) error) (err error) {
+// inspectStore calls inspect, unless filesystem has no store, with a store that has indexed every segment and must not be written to.
+func inspectStore(filesystem vfs.FS, inspect func(*Store, *inspection) error) (err error) {
 	names, err := listDirectory(filesystem)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	s := newStore(sched.System{}, filesystem, nil, Options{MaxOpenFiles: defaultMaxOpenFiles})
+	s := newStore(sched.System{}, filesystem, nil, Options{MaxOpenFiles: defaultMaxOpenFiles, SyncEnds: new(false)})
 	defer func() { err = errors.Join(err, s.closeFiles()) }()
-	loader := segmentLoader{Store: s}
-	if slices.Contains(names, tombstoneLogName) {
-		if s.log.file, err = filesystem.Open(tombstoneLogName); err != nil {
-			return err
-		}
-		files, err := readLogFiles(filesystem, s.log.file)
-		if err != nil {
-			return err
-		}
-		loader.logContent = files.parse()
-		loader.logContent.checkEpochs(listEpochs(names))
+	inspection, err := s.recovery.loadReadOnly(names)
+	if err != nil {
+		return err
 	}
-	for _, current := range s.addSegments(names) {
-		if err := loader.loadSegment(current, cachedFooter{}); err != nil {
-			return err
-		}
-	}
-	loader.indexBatch()
-	return errors.Join(inspect(&loader), loader.openErr)
+	return errors.Join(inspect(s, inspection), inspection.getOpenError())
 }
 
 func (s *Store) visitIntactKeys(visit func(record.Key) error) error {
 	for bounds, hasMore := record.FullRange, true; hasMore; {
 		var keys []record.Key
-		for _, entry := range s.AppendEntries(nil, bounds, listBatchCount) {
+		for _, entry := range s.catalog.AppendEntries(nil, bounds, listBatchCount) {
 			keys = append(keys, entry.Key)
 		}
 		if len(keys) == 0 {
@@ -94,4 +69,10 @@ func (s *Store) visitIntactKeys(visit func(record.Key) error) error {
 		bounds, hasMore = bounds.After(keys[len(keys)-1])
 	}
 	return nil
+}
+
+// IsSegmentName reports whether name, relative to the data directory, is that of a segment. Open syncs those that need it.
+func IsSegmentName(name string) bool {
+	_, _, isSegment := parseSegmentName(name)
+	return isSegment
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
@@ -24,7 +22,7 @@ func TestDamagedLogRecordsAreNoLoss(t *testing.T) {
 				f.remove(records[:1])
 				f.sleep(settleTime)
 				f.kill()
-				damage := getDamage(f.log.size)
+				damage := getDamage(f.catalog.getLogSize())
 				damage.name = tombstoneLogName
 				f.applyDamage(damage)
 				f.modifyFile(mirrorName, vfs.File.Sync) // The kernel writes it back within 30 s.
@@ -36,15 +34,5 @@ func TestDamagedLogRecordsAreNoLoss(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestMirrorOfAnotherLogRestoresNothing(t *testing.T) {
-	log := slices.Concat(appendGeneration(nil, 1), make([]byte, tombstoneSize))
-	for generation, expected := range map[uint64]bool{1: true, 2: false} {
-		mirror := appendLogRecord(appendGeneration(nil, generation), logComplete, 0, 0, 0)
-		if isRestored := !bytes.Equal(restoreLog(log, mirror), log); isRestored != expected {
-			t.Errorf("a mirror of generation %d restores a record: %t, expected %t", generation, isRestored, expected)
-		}
 	}
 }

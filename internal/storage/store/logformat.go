@@ -2,6 +2,9 @@ package store
 
 import "github.com/fenwick-commons/fenwick/internal/platform/vfs"
 
+// A tombstone is checksum (8 bytes), salt (8), start (4), end (4). The other log records have the same size.
+const tombstoneSize = 24
+
 // logRecordKind is added to the seed of a log record's checksum.
 type logRecordKind uint32
 
@@ -71,6 +74,15 @@ type logContent struct {
 	// hasInvalidRecords reports that neither the mirror nor a correction has restored some record.
 	hasInvalidRecords bool
 }
+
+// getEntry returns what the catalog states about owner.
+func (c logContent) getEntry(owner salt) catalogEntry { return c.catalog[owner] }
+
+// getStamp returns the logged stamp of owner, or zero.
+func (c logContent) getStamp(owner salt) vfs.Stamp { return c.stamps[owner] }
+
+// getCorrectedTombstones returns the tombstones of owner that explain absent data, and remove nothing.
+func (c logContent) getCorrectedTombstones(owner salt) extentSet { return c.correctedTombstones[owner] }
 
 func (c logContent) getTombstones(owner salt) extentSet {
 	return extentSet{}.add(c.tombstones[owner]...)

@@ -65,30 +65,30 @@ func (f logFiles) parse() logContent {
 }
 
 // writeMirror writes encoded, which is durable in the log at offset. The caller holds the log's mutex.
-func (s *Store) writeMirror(encoded []byte, offset int64) {
-	file, err := s.disk.fs.Open(mirrorName)
+func (c *Catalog) writeMirror(encoded []byte, offset int64) {
+	file, err := c.disk.fs.Open(mirrorName)
 	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.disk.create(mirrorName)
+		file, err = c.disk.create(mirrorName)
 	}
 	if err == nil {
-		_ = errors.Join(s.disk.write(file, encoded, offset), file.Close()) // An I/O error is sticky.
+		_ = errors.Join(c.disk.write(file, encoded, offset), file.Close()) // An I/O error is sticky.
 	}
 }
 
 // removeMirror unlinks the mirror, unless its inode is damaged, in which case no Open can read it either.
-func (s *Store) removeMirror() error {
-	if _, err := vfs.RetryLookup(s.disk.fs.Stat, mirrorName); isFileFault(err) {
+func (c *Catalog) removeMirror() error {
+	if _, err := vfs.RetryLookup(c.disk.fs.Stat, mirrorName); isFileFault(err) {
 		return nil
 	}
-	return s.disk.remove(mirrorName)
+	return c.disk.remove(mirrorName)
 }
 
 // recoverMirror makes the mirror, which has the bytes actual, equal to expected.
-func (s *Store) recoverMirror(actual, expected []byte) {
-	if bytes.Equal(actual, expected) || s.disk.getFailure() != nil {
+func (c *Catalog) recoverMirror(actual, expected []byte) {
+	if bytes.Equal(actual, expected) || c.disk.getFailure() != nil {
 		return
 	}
-	if len(actual) <= len(expected) || s.removeMirror() == nil && s.disk.syncDirectory() == nil {
-		s.writeMirror(expected, 0)
+	if len(actual) <= len(expected) || c.removeMirror() == nil && c.disk.syncDirectory() == nil {
+		c.writeMirror(expected, 0)
 	}
 }

@@ -221,7 +221,7 @@ func (m *model) checkRecovery(opened *Store, hadReadErrors bool) bool {
 			current.isRequired = false // The indexed copy may be a removed one, while the intact copy is unreadable.
 		}
 	}
-	m.mayRestoreRemoved = isPartial || slices.ContainsFunc(opened.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
+	m.mayRestoreRemoved = isPartial || slices.ContainsFunc(opened.catalog.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
 	opened.AcknowledgeLosses()
 	return true
 }
@@ -258,7 +258,7 @@ func (m *model) runWorker() {
 			m.readBatch(selected)
 		default:
 			if m.dropsFooters {
-				m.store.requestFooterDrops()
+				m.store.compactor.requestFooterDrops()
 			}
 			m.get(selected[0])
 			m.store.SetRanges(record.RangeSet{{Last: selected[0].Key}})

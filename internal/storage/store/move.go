@@ -27,63 +27,65 @@ func (o *unfinishedOutput) countRemoval(removed indexEntry) {
 	}
 }
 
-func (s *Store) setUnfinishedOutput(entries []indexEntry) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.unfinishedOutput = unfinishedOutput{entries: entries}
+func (c *Compactor) setUnfinishedOutput(entries []indexEntry) {
+	c.catalog.mutex.Lock()
+	defer c.catalog.mutex.Unlock()
+	c.unfinishedOutput = unfinishedOutput{entries: entries}
 }
 
 // moveEntries copies entries, in their order, to a new segment, and points the index at the copies.
 // If it ends the segment early for a transfer, it returns the remaining entries.
-func (s *Store) moveEntries(entries []indexEntry, job *rewriteJob) (unmoved []indexEntry, err error) {
-	output := s.drawSegment(kindSorted)
-	output.state, output.chargedBytes = stateInstalling, edgeBytes+sumSizes(entries)+int64(len(entries))*getStoredBytes(0)
+func (c *Compactor) moveEntries(entries []indexEntry, job *rewriteJob) (unmoved []indexEntry, err error) {
+	output := c.catalog.drawSegment(kindSorted, edgeBytes+sumSizes(entries)+int64(len(entries))*getStoredBytes(0))
 	priority := quota.PriorityReserve
 	if job.isCompaction {
 		priority = quota.PriorityReclaim
 	}
-	if err := s.account.Reserve(priority, output.chargedBytes); err != nil {
+	if err := c.account.Reserve(priority, output.chargedBytes); err != nil {
 		return nil, err
 	}
-	s.setUnfinishedOutput(entries)
-	defer s.setUnfinishedOutput(nil)
-	writer := &segmentWriter{disk: s.disk, segment: output}
+	c.setUnfinishedOutput(entries)
+	defer c.setUnfinishedOutput(nil)
+	writer := &segmentWriter{disk: c.disk, segment: &output.segmentFile}
 	var originals []indexEntry
+	var footerSpans []extent
 	// A smaller output needs no fewer inodes, so a compaction takes one from the ballast at once.
-	err = s.runWithBallast(job.isCompaction, func() (err error) {
-		writer.file, err = s.disk.create(output.name + temporarySuffix)
+	err = c.runWithBallast(job.isCompaction, func() (err error) {
+		writer.file, err = c.disk.create(output.name + temporarySuffix)
 		return err
 	})
 	if err == nil {
-		err = s.runWithBallast(job.mayUseBallast, func() (err error) {
-			originals, unmoved, err = s.writeOutput(writer, entries, job)
+		err = c.runWithBallast(job.mayUseBallast, func() (err error) {
+			if originals, unmoved, err = c.writeOutput(writer, entries, job); err == nil {
+				footerSpans, err = c.finishOutput(writer)
+			}
 			return err
 		})
 		err = errors.Join(err, writer.file.Close())
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.discardTemporary(output.name, output.chargedBytes))
+		return nil, errors.Join(err, c.disk.discardTemporary(output.name, output.chargedBytes))
 	}
-	s.mutex.Lock()
+	c.catalog.mutex.Lock()
 	if job.isCompaction {
-		s.compactedBytes += output.chargedBytes
+		c.compactedBytes += output.chargedBytes
 	} else {
-		s.rewriteCreditBytes -= output.chargedBytes - sumSizes(unmoved)
+		c.rewriteCreditBytes -= output.chargedBytes - sumSizes(unmoved)
 	}
-	s.mutex.Unlock()
-	return unmoved, s.installOutput(output, originals, writer.entries)
+	c.catalog.mutex.Unlock()
+	return unmoved, c.catalog.installOutput(output, footerSpans, originals, writer.entries, installObserver{OnMoved: c.recordMove, OnInstalled: func() { c.layoutVersion++ }})
 }
 
-func (s *Store) runWithBallast(mayUseBallast bool, write func() error) error {
+func (c *Compactor) runWithBallast(mayUseBallast bool, write func() error) error {
 	if mayUseBallast {
-		return s.account.RetryToReclaim(write)
+		return c.account.RetryToReclaim(write)
 	}
 	return write()
 }
 
-// writeOutput durably replaces the content of the writer's file, and returns those of entries that it holds and those that it has not read.
+// writeOutput replaces the entries in the writer's file, and returns those of entries that it holds and those that it has not read.
 // Each step reads its records into memory with at most one seek per extent.
-func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry, job *rewriteJob) (originals, unmoved []indexEntry, err error) {
+func (c *Compactor) writeOutput(writer *segmentWriter, entries []indexEntry, job *rewriteJob) (originals, unmoved []indexEntry, err error) {
 	if err := writer.preallocate(entries); err != nil {
 		return nil, nil, err
 	}
@@ -93,17 +95,15 @@ func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry, job *re
 	var stepStartedAt sched.Instant
 	for len(entries) > 0 {
 		if len(records) == 0 {
-			if len(originals) > 0 && job.shouldYield() && s.yieldDisk(stepStartedAt) {
+			if len(originals) > 0 && job.shouldYield() && c.yieldDisk(stepStartedAt) {
 				break
 			}
 			step := entries[:countWithinBudget(entries, max(moveSyncBytes, job.outputBytes/8))]
-			if throttle := s.throttle.Load(); throttle != nil {
-				(*throttle)(int(sumSizes(step)), job.isCompaction)
-			}
-			stepStartedAt = s.runtime.Now()
-			records, arena = s.gatherRecords(step, arena)
+			c.disk.awaitThrottle(sumSizes(step), job.isCompaction)
+			stepStartedAt = c.runtime.Now()
+			records, arena = c.gatherRecords(step, arena)
 		}
-		if err := s.checkRunning(); err != nil {
+		if err := c.disk.checkRunning(); err != nil {
 			return nil, nil, err
 		}
 		count := countWithinBudget(entries[:len(records)], moveSyncBytes)
@@ -116,7 +116,7 @@ func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry, job *re
 			return nil, nil, err
 		}
 		if entries, records = entries[count:], records[count:]; len(entries) > 0 {
-			if err := s.disk.sync(writer.file); err != nil {
+			if err := c.disk.sync(writer.file); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -124,23 +124,29 @@ func (s *Store) writeOutput(writer *segmentWriter, entries []indexEntry, job *re
 	if len(originals) == 0 {
 		return nil, nil, errNothingMoved
 	}
-	// The footer may share the data's fsync, because the file has a temporary name until both are durable.
-	if writer.segment.footerSpans, err = writer.writeFooter(nil); err != nil {
-		return nil, nil, err
+	return originals, entries, nil
+}
+
+// finishOutput writes the footer, makes the file durable, and returns the span of each footer block.
+// The footer may share the data's fsync, because the file has a temporary name until both are durable.
+func (c *Compactor) finishOutput(writer *segmentWriter) ([]extent, error) {
+	footerSpans, err := writer.writeFooter(nil)
+	if err != nil {
+		return nil, err
 	}
-	return originals, entries, s.disk.sync(writer.file)
+	return footerSpans, c.disk.sync(writer.file)
 }
 
 // gatherRecords returns a record for each of entries, whose data is in the returned arena, or nil if it cannot be read.
-func (s *Store) gatherRecords(entries []indexEntry, arena []byte) ([]record.Record, []byte) {
+func (c *Compactor) gatherRecords(entries []indexEntry, arena []byte) ([]record.Record, []byte) {
 	arena = slices.Grow(arena[:0], int(sumSizes(entries))+1)
 	keys, records := make([]record.Key, len(entries)), make([]record.Record, len(entries))
 	for index, entry := range entries {
 		keys[index], records[index].Key = entry.key, entry.key
 	}
-	s.newBatchReader(keys, checkPath).visitAll(visitEach(func(index int, data []byte) {
+	c.scheduling.ReadRecords(keys, func(index int, data []byte) {
 		arena = append(arena, data...)
 		records[index].Data = arena[len(arena)-len(data):] // not nil, even if empty
-	}))
+	})
 	return records, arena
 }

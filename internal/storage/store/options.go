@@ -45,23 +45,8 @@ func (o Options) applyDefaults() (Options, error) {
 	return o, nil
 }
 
-// getSeekBytes returns the least that reading consecutive keys should transfer per seek.
-func (o Options) getSeekBytes() int64 { return o.SegmentBytes / 2 }
-
-// getBurstBytes returns the uploads per idleTimeout that count as a burst.
-func (o Options) getBurstBytes() int64 { return o.SegmentBytes * 3 / 8 }
-
 // getMinBulkBytes returns the smallest batch that is written to a bulk segment.
 func (o Options) getMinBulkBytes() int64 { return o.SegmentBytes / 128 }
 
 // getPrefillBytes returns the most zeros that follow the entries of an open segment of small uploads.
 func (o Options) getPrefillBytes() int64 { return max(o.SegmentBytes/128, edgeBytes) }
-
-// getMinSortBytes returns the least amount that is worth sorting.
-func (o Options) getMinSortBytes() int64 { return o.SegmentBytes / 8 }
-
-// getMaxUnsortedBytes returns the amount of unsorted small records at which sorting no longer waits for a pause.
-func (o Options) getMaxUnsortedBytes() int64 { return 32 * o.SegmentBytes }
-
-// getOpenVerificationBytes returns how much Open verifies itself. It covers the segments that a crash leaves without a logged stamp.
-func (o Options) getOpenVerificationBytes() int64 { return max(32*o.SegmentBytes, 16<<20) }

@@ -13,10 +13,10 @@ const partBlockSize = 256 << 10
 // ReadPart fills part with the bytes of key from offset on. The checksum covers only a whole record,
 // so the caller must verify what it assembles. The errors are those of Get.
 func (s *Store) ReadPart(key record.Key, offset int, part []byte) error {
-	s.recordRequest()
-	s.mutex.RLock()
-	entry, owner := s.findCopy(key)
-	s.mutex.RUnlock()
+	s.compactor.recordRequest()
+	s.catalog.mutex.RLock()
+	entry, owner := s.catalog.findCopy(key)
+	s.catalog.mutex.RUnlock()
 	if owner == nil {
 		return ErrNotFound
 	}
@@ -40,7 +40,7 @@ func (s *Store) readPartOfCopy(owner *segment, entry indexEntry, offset int, par
 	end := min((offset+len(part)+partBlockSize-1)/partBlockSize*partBlockSize, int(entry.getSize()))
 	var err error
 	readBlocks := func(blocks []byte) {
-		err = s.files.useFile(owner, func(file vfs.File) error {
+		err = s.files.useFile(&owner.segmentFile, func(file vfs.File) error {
 			fileOffset := entry.offset + entryHeaderSize + uint32(start)
 			if end < int(entry.getSize()) { // Further parts are about to be requested, and can share this seek.
 				file.Prefetch(int64(fileOffset), int64(entry.getExtent().end-fileOffset))
@@ -56,7 +56,7 @@ func (s *Store) readPartOfCopy(owner *segment, entry indexEntry, offset int, par
 			copy(part, blocks[offset-start:])
 		})
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return err == nil && s.isIndexed(entry)
+	s.catalog.mutex.RLock()
+	defer s.catalog.mutex.RUnlock()
+	return err == nil && s.catalog.isIndexed(entry)
 }

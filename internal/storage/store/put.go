@@ -29,7 +29,7 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 			return fmt.Errorf("put record %s: size is %d bytes, limit %d bytes", stored.Key, len(stored.Data), record.MaxSize)
 		}
 	}
-	if err := s.checkRunning(); err != nil {
+	if err := s.disk.checkRunning(); err != nil {
 		return err
 	}
 	check := s.BeginDiskCheck()
@@ -62,7 +62,7 @@ func (s *Store) selectMissing(priority quota.Priority, records []record.Record, 
 	if s.CheckDeviceReads() != nil {
 		keys = nil // Only a new copy justifies a receipt.
 	}
-	if len(keys) == 1 && s.Has(keys[0]) {
+	if len(keys) == 1 && s.catalog.Has(keys[0]) {
 		check.StartProbe()
 	}
 	isIntact := make([]bool, len(records))
@@ -72,7 +72,7 @@ func (s *Store) selectMissing(priority quota.Priority, records []record.Record, 
 			timeout = diskhealth.ReadQueueTimeout
 		}
 		err := s.RunRead(diskhealth.ReadDuplicate, timeout, func() {
-			if !s.isStopping.Load() { // Otherwise the write of the records fails.
+			if !s.disk.isStopping() { // Otherwise the write of the records fails.
 				reader.visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
 			}
 		})
@@ -98,27 +98,25 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 	s.pendingWriteBytes.Add(storedBytes)
 	defer s.pendingWriteBytes.Add(-storedBytes)
 	if priority == quota.PriorityClient {
-		s.recordRequest()
+		s.compactor.recordRequest()
 		s.uploads.addPending(1)
 		defer s.uploads.addPending(-1)
 	}
 	err := s.lanes[s.chooseLane(priority, records, storedBytes)].submit(&laneRequest{records: records, storedBytes: storedBytes, isBackground: priority != quota.PriorityClient})
-	s.catalogSignal.Notify()
+	s.signals.Catalog.Notify()
 	return err
 }
 
 func (s *Store) chooseLane(priority quota.Priority, records []record.Record, storedBytes int64) laneID {
 	isClient := priority == quota.PriorityClient
 	if storedBytes >= s.options.getMinBulkBytes() && (!isClient || len(records) >= minClientBulkCount) {
-		storedCount, _ := s.CountRange(record.Range{First: records[0].Key, Last: records[len(records)-1].Key})
+		storedCount, _ := s.catalog.CountRange(record.Range{First: records[0].Key, Last: records[len(records)-1].Key})
 		if storedCount <= maxSparseness*int64(len(records)) {
 			return laneBulk
 		}
 	}
 	hasLarge := slices.ContainsFunc(records, func(stored record.Record) bool { return len(stored.Data) >= largeRecordSize })
-	s.mutex.RLock()
-	isGained := s.ranges.isGained(records[0].Key)
-	s.mutex.RUnlock()
+	isGained := s.compactor.isGainedKey(records[0].Key)
 	switch {
 	case isGained && isClient && !hasLarge:
 		return laneGainedSmall
@@ -132,3 +130,6 @@ func (s *Store) chooseLane(priority quota.Priority, records []record.Record, sto
 		return laneClientSmall
 	}
 }
+
+// GetUploadBytes returns the quota that is left for uploads. It never blocks.
+func (s *Store) GetUploadBytes() int64 { return s.account.GetAvailableBytes(quota.PriorityClient) }

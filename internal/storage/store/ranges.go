@@ -26,31 +26,38 @@ type keyRanges struct {
 
 // SetRanges tells the store which keys the node retains. Files then end where those ranges end, and where
 // they ended before they last grew, so that giving a range back unlinks whole files. It keeps retained, and never blocks.
-func (s *Store) SetRanges(retained record.RangeSet) {
-	now := s.runtime.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	gains := s.ranges.gains
-	if len(s.ranges.retained) > 0 {
-		gains = append(gains, rangeGain{retained.Subtract(s.ranges.retained), now})
+func (c *Compactor) SetRanges(retained record.RangeSet) {
+	now := c.runtime.Now()
+	c.catalog.mutex.Lock()
+	defer c.catalog.mutex.Unlock()
+	gains := c.ranges.gains
+	if len(c.ranges.retained) > 0 {
+		gains = append(gains, rangeGain{retained.Subtract(c.ranges.retained), now})
 	}
-	s.ranges = keyRanges{retained: retained}
+	c.ranges = keyRanges{retained: retained}
 	for _, gain := range gains {
 		if gain.keys = gain.keys.Intersect(retained); len(gain.keys) > 0 && now.Sub(gain.gainedAt) < gainLifetime {
-			s.ranges.gains = append(s.ranges.gains, gain)
+			c.ranges.gains = append(c.ranges.gains, gain)
 		}
 	}
 }
 
 // SetFutureRanges tells the store which keys the node will retain once the running joins have ended. The store
 // calls getRetained, which must not block, only when a rewrite is due. SetFutureRanges never blocks.
-func (s *Store) SetFutureRanges(getRetained func() record.RangeSet) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.getOutgoingKeys = sync.OnceValue(func() record.RangeSet { return getRetained().Complement() })
-	if s.isPunchUnsupported || s.pendingRewriteBytes.Load() > 0 {
-		s.rewriteSignal.Notify()
+func (c *Compactor) SetFutureRanges(getRetained func() record.RangeSet) {
+	c.catalog.mutex.Lock()
+	defer c.catalog.mutex.Unlock()
+	c.getOutgoingKeys = sync.OnceValue(func() record.RangeSet { return getRetained().Complement() })
+	if c.isPunchUnsupported || c.pendingRewriteBytes.Load() > 0 {
+		c.signals.Rewrite.Notify()
 	}
+}
+
+// isGainedKey reports whether key is in a range that the node has gained within gainLifetime. It never blocks.
+func (c *Compactor) isGainedKey(key record.Key) bool {
+	c.catalog.mutex.RLock()
+	defer c.catalog.mutex.RUnlock()
+	return c.ranges.isGained(key)
 }
 
 func (r *keyRanges) isGained(key record.Key) bool {

@@ -22,7 +22,7 @@ func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
 		}
 		f.check(f.Put(quota.PriorityRepair, records))
 		lastKey, visitCount := kept[len(kept)-1].Key, 0
-		initial, _ := f.findCopy(lastKey)
+		initial, _ := f.catalog.findCopy(lastKey)
 		f.ReadChunks(getKeys(kept), func(indexes []int, contents [][]byte) bool {
 			if visitCount == 0 { // No block holds only removed records, so the store must rewrite the others.
 				f.check(f.Remove(getKeys(removed)).Commit())
@@ -35,7 +35,7 @@ func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
 			}
 			return true
 		})
-		if f.isIndexed(initial) {
+		if f.catalog.isIndexed(initial) {
 			t.Error("the last record is still at its initial location, expected a rewrite")
 		}
 		if visitCount != len(kept) {

@@ -22,7 +22,7 @@ func (r *batchReader) prefetchBeyond(next span) {
 	for ahead := &r.ahead; len(ahead.unrequested) > 0 && ahead.lastSpanOrder <= next.items[len(next.items)-1].getDiskOrder(); {
 		requested := takeSpan(ahead.unrequested, prefetchSpanBytes)
 		ahead.unrequested, ahead.lastSpanOrder = ahead.unrequested[len(requested.items):], requested.items[0].getDiskOrder()
-		_ = r.files.useFile(requested.items[0].owner, func(file vfs.File) error { // The read reports a file that does not open.
+		_ = r.files.useFile(&requested.items[0].owner.segmentFile, func(file vfs.File) error { // The read reports a file that does not open.
 			prefetchExtent(file, requested.extent)
 			return nil
 		})

@@ -29,26 +29,26 @@ func (l checkLevel) getReadExtent(target extent) extent {
 	return target
 }
 
-// readAt is disk.readExtent for the file of owner.
-func (s *Store) readAt(owner *segment, buffer []byte, target extent, level checkLevel) (content []byte, err error) {
-	err = s.files.useFile(owner, func(file vfs.File) error {
-		content, err = s.disk.readExtent(file, buffer, target, level)
+// readAt is readExtent for the file of owner.
+func (c *fileCache) readAt(owner *segmentFile, buffer []byte, target extent, level checkLevel) (content []byte, err error) {
+	err = c.useFile(owner, func(file vfs.File) error {
+		content, err = c.readExtent(file, buffer, target, level)
 		if level >= checkPath {
-			_ = s.disk.fs.VerifyPath(owner.name) // The error is sticky.
+			_ = c.disk.fs.VerifyPath(owner.name) // The error is sticky.
 		}
 		return err
 	})
 	return content, err
 }
 
-func (s *Store) readCopy(owner *segment, entry indexEntry, level checkLevel) ([]byte, error) {
+func (c *fileCache) readCopy(owner *segmentFile, entry indexEntry, level checkLevel) ([]byte, error) {
 	var buffer []byte
 	if size := level.getReadExtent(entry.getExtent()).getLength(); level >= checkDevice {
 		buffer = vfs.NewAlignedBuffer(size)
 	} else {
 		buffer = make([]byte, size)
 	}
-	encoded, err := s.readAt(owner, buffer, entry.getExtent(), level)
+	encoded, err := c.readAt(owner, buffer, entry.getExtent(), level)
 	if err != nil {
 		return nil, err
 	}
@@ -60,16 +60,16 @@ func (s *Store) readCopy(owner *segment, entry indexEntry, level checkLevel) ([]
 }
 
 // readExtent returns the bytes of target within buffer, which has room for level.getReadExtent(target) and is aligned for a device read.
-func (d *disk) readExtent(file vfs.File, buffer []byte, target extent, level checkLevel) ([]byte, error) {
+func (c *fileCache) readExtent(file vfs.File, buffer []byte, target extent, level checkLevel) ([]byte, error) {
 	blocks := level.getReadExtent(target)
 	content := buffer[target.start-blocks.start:][:target.getLength()]
 	if level < checkDevice {
-		return content, d.read(file, content, target.start)
+		return content, c.disk.read(file, content, target.start)
 	}
 	count, err := file.ReadUncached(buffer[:blocks.getLength()], int64(blocks.start))
 	if count < int(target.end-blocks.start) { // Otherwise the file may end within the last block.
 		return content, err
 	}
-	d.readBytes.Add(target.getLength())
+	c.disk.countRead(target.getLength())
 	return content, nil
 }

@@ -76,15 +76,14 @@ func TestUnreadableDuplicateIsKept(t *testing.T) {
 				names, readCounts := f.listSegments(), map[string]int{}
 				f.flipByte(names[damagedIndex], entryHeaderSize)
 				original := f.fs.Clone()
-				loader := segmentLoader{Store: newStore(f.process, f.fs, f.account, f.Store.options)}
+				unopened := newStore(f.process, f.fs, f.account, f.Store.options)
 				countRead := func(name string) bool {
 					readCounts[name]++
 					return false
 				}
 				f.runWithReadErrors(countRead, func() {
-					for _, loaded := range loader.addSegments(names) {
-						f.check(loader.loadSegment(loaded, cachedFooter{}))
-					}
+					_, err := unopened.recovery.loadReadOnly(names)
+					f.check(err)
 				})
 				f.fs = original
 				f.runWithReadErrors(func(name string) bool {
@@ -206,7 +205,7 @@ func TestPermanentlyUnreadableDataLeavesNothingToWaitFor(t *testing.T) {
 func TestDamagedCopyPostponesRewritesWithoutHoles(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 20, 100_000)
-		f.isPunchUnsupported = true
+		f.reopenWithoutHoles()
 		f.putEach(records)
 		f.flipByte(f.listSegments()[0], entryHeaderSize)
 		f.countReadable(records[:1])

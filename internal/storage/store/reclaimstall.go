@@ -34,28 +34,28 @@ func (f failureStreak) isCurrent(now sched.Instant) bool {
 	return f.err != nil && now.Sub(f.lastAt) < stallLifetime
 }
 
-func (s *Store) recordReclaimResult(step reclaimStep, err error) {
-	now := s.runtime.Now()
-	s.mutex.Lock()
-	streak := &s.reclaimFailures[step]
+func (c *Compactor) recordReclaimResult(step reclaimStep, err error) {
+	now := c.runtime.Now()
+	c.catalog.mutex.Lock()
+	streak := &c.reclaimFailures[step]
 	if !streak.isCurrent(now) {
 		streak.firstAt = now
 	}
 	streak.lastAt, streak.err = now, err
 	isPersistent := now.Sub(streak.firstAt) >= removalSpaceTimeout // A step can fail just before the holes of the previous one.
-	s.mutex.Unlock()
+	c.catalog.mutex.Unlock()
 	// While there is space to reclaim, a removal waits for the other steps.
-	if errors.Is(err, quota.ErrFull) && isPersistent && (step != stepRemoval || s.GetStats().UnreclaimedBytes == 0) {
-		s.replaceExhaustedReserve()
+	if errors.Is(err, quota.ErrFull) && isPersistent && (step != stepRemoval || c.measureUnreclaimedBytes() == 0) {
+		c.replaceExhaustedReserve()
 	}
 }
 
 // CheckReclamation returns the cause while the store keeps failing to remove records or to free their space. It never blocks.
-func (s *Store) CheckReclamation() error {
-	now := s.runtime.Now()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, streak := range s.reclaimFailures {
+func (c *Compactor) CheckReclamation() error {
+	now := c.runtime.Now()
+	c.catalog.mutex.RLock()
+	defer c.catalog.mutex.RUnlock()
+	for _, streak := range c.reclaimFailures {
 		if streak.isCurrent(now) && streak.lastAt.Sub(streak.firstAt) >= minStallDuration {
 			return streak.err
 		}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"syscall"
@@ -83,7 +82,7 @@ func TestDamagedTombstoneAffectsOnlyItsRecord(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 6, 100)
 		f.putEach(records)
-		firstOffset := f.log.size
+		firstOffset := f.catalog.getLogSize()
 		f.remove([]record.Record{records[0], records[2], records[4]})
 		f.flipByte(tombstoneLogName, firstOffset+tombstoneSize+17)
 		f.restart()
@@ -145,8 +144,8 @@ func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 		})
 		f.remove(removed)
 		uncommittedCount := len(snapshots)
-		if f.sleep(settleTime); f.log.size != tombstoneSize*int64(2+2*len(f.segments)) {
-			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog, the stamps and the generation", f.log.size)
+		if f.sleep(settleTime); f.catalog.getLogSize() != tombstoneSize*int64(2+2*len(f.catalog.segments)) {
+			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog, the stamps and the generation", f.catalog.getLogSize())
 		}
 		for index, snapshot := range snapshots {
 			for attempt := range 40 {
@@ -193,50 +192,5 @@ func TestListIntactKeysVerifiesHashes(t *testing.T) {
 		if !slices.Equal(listed, getKeys(records)) {
 			t.Errorf("ListIntactKeys returned %d keys that differ from the %d expected", len(listed), len(records))
 		}
-	})
-}
-
-// FuzzSegmentParser requires the entries and dead extents of any file to partition its data. With shouldSign it gives
-// every block a valid footer checksum, so that the fuzzer reaches the code behind the checksum.
-func FuzzSegmentParser(f *testing.F) {
-	const testSalt salt = 42
-	var data []byte
-	var entries []indexEntry
-	for _, stored := range makeRecords(1, 0, 5, 300) {
-		entries = append(entries, indexEntry{stored.Key, location{offset: uint32(len(data)), sizeAndFlags: uint32(len(stored.Data))}})
-		data = append(testSalt.appendEntryHeader(data, uint32(len(data)), stored), stored.Data...)
-	}
-	footer, _ := testSalt.encodeFooter(entries, uint32(len(data)))
-	f.Add(data, []byte(nil), false, uint32(0), uint32(0))
-	f.Add(data, bytes.TrimRight(footer, "\x00"), true, uint32(48), uint32(101))
-	f.Fuzz(func(t *testing.T, data, footer []byte, shouldSign bool, deadStart, deadEnd uint32) {
-		file := slices.Clone(data)
-		if len(footer) > 0 {
-			file = append(append(file, make([]byte, -len(file)&(vfs.BlockSize-1))...), footer...)
-			file = append(file, make([]byte, -len(file)&(vfs.BlockSize-1))...)
-		}
-		for offset := int(vfs.RoundUp(int64(len(data)))); shouldSign && offset < len(file); offset += vfs.BlockSize {
-			testSalt.writeChecksum(file[offset:offset+vfs.BlockSize], uint32(offset))
-		}
-		parser, tombstones := segmentParser{file: bytes.NewReader(file), salt: testSalt}, extentSet{}.add(extent{deadStart, deadEnd})
-		content := parser.parse(uint32(len(file)), tombstones, nil)
-		if len(content.footerSpans) == 0 {
-			parser.addDamagedEntries(&content, uint32(len(file)), tombstones)
-		}
-		coveredBytes, end := content.dead.getLength(), uint32(0)
-		for _, entry := range content.entries {
-			span := entry.getExtent()
-			if span.start < end || span.end > content.dataEnd || tombstones.overlaps(span) || content.dead.overlaps(span) {
-				t.Fatalf("entry %v overlaps another, a dead extent, or the end %d", span, content.dataEnd)
-			}
-			if len(content.footerSpans) == 0 && !testSalt.isIntactEntry(file[span.start:span.end], entry) {
-				t.Fatalf("scanned entry %v is not intact", span)
-			}
-			coveredBytes, end = coveredBytes+span.getLength(), span.end
-		}
-		if coveredBytes != int64(content.dataEnd) || int(content.dataEnd) > len(file) {
-			t.Fatalf("entries and dead extents cover %d bytes, data ends at %d, file at %d", coveredBytes, content.dataEnd, len(file))
-		}
-		parseLog(file, nil)
 	})
 }

@@ -16,34 +16,40 @@ const (
 )
 
 // runReloader reads the data that Open could not read, until none is left.
-func (s *Store) runReloader() {
-	s.mutex.RLock()
-	pending := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return len(current.unreadable) == 0 })
-	s.mutex.RUnlock()
-	startedAt := s.runtime.Now()
+func (r *Recovery) runReloader() {
+	r.catalog.mutex.RLock()
+	pending := slices.DeleteFunc(slices.Clone(r.catalog.segments), func(current *segment) bool { return len(current.unreadable) == 0 })
+	r.catalog.mutex.RUnlock()
+	startedAt := r.runtime.Now()
 	for backoff := (sched.Backoff{First: time.Second, Max: maxReloadDelay}); len(pending) > 0; {
-		if s.reloadSignal.Wait(backoff.NextDelay()); s.checkWritable() != nil {
+		if r.reloadSignal.Wait(backoff.NextDelay()); r.disk.checkWritable() != nil {
 			return
 		}
 		pending = slices.DeleteFunc(pending, func(current *segment) bool {
 			for _, gap := range current.unreadable { // Only this task writes the field.
-				s.reloadGap(current, gap)
+				r.reloadGap(current, gap)
 			}
 			return len(current.unreadable) == 0
 		})
-		s.areReadErrorsPermanent.Store(s.runtime.Now().Sub(startedAt) >= transientErrorTimeout)
+		r.hasPermanentReadErrors.Store(r.runtime.Now().Sub(startedAt) >= transientErrorTimeout)
 	}
 }
 
+// wakeReloader makes RunReloader notice that the disk is closed.
+func (r *Recovery) wakeReloader() { r.reloadSignal.Notify() }
+
+// areReadErrorsPermanent reports whether the unreadable data has been so for transientErrorTimeout.
+func (r *Recovery) areReadErrorsPermanent() bool { return r.hasPermanentReadErrors.Load() }
+
 // reloadGap indexes the entries in gap, and adds the rest of it to the gaps of owner, unless a read fails again.
-func (s *Store) reloadGap(owner *segment, gap extent) {
+func (r *Recovery) reloadGap(owner *segment, gap extent) {
 	parser := segmentParser{salt: owner.salt}
 	scanned := gap
 	var found, trailer extentSet
-	s.mutex.RLock()
+	r.catalog.mutex.RLock()
 	catalogedEnd := owner.cataloged.dataEnd
-	s.mutex.RUnlock()
-	err := s.files.useFile(owner, func(file vfs.File) error {
+	r.catalog.mutex.RUnlock()
+	err := r.files.useFile(&owner.segmentFile, func(file vfs.File) error {
 		info, err := file.Stat()
 		if err != nil {
 			return err
@@ -60,44 +66,22 @@ func (s *Store) reloadGap(owner *segment, gap extent) {
 		if parser.hasReadError {
 			return nil
 		}
-		return s.disk.sync(file) // After a kill, entries and holes may be only in the page cache.
+		return r.disk.sync(file) // After a kill, entries and holes may be only in the page cache.
 	})
 	if err != nil || parser.hasReadError {
 		return
 	}
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	s.updateInBatches(len(parser.entries), func(index int) {
-		entry := parser.entries[index]
-		entry.segment = owner.id
-		if replaced, isReplacement := s.indexCopy(entry); isReplacement {
-			s.discardCopy(replaced.location)
-		}
-	})
-	s.mutex.Lock()
-	if owner.setUnreadable(owner.unreadable.subtract(extentSet{gap})); gap.end == maxFileSize {
-		owner.dataEnd, owner.truncated = scanned.end, findTruncatedTail(scanned.end, owner.cataloged, nil, owner.gaps)
-	}
-	restored := owner.gaps.getExtents().intersect(extentSet{gap}.subtract(found))
-	gaps := owner.gaps.addTorn(trailer).addGaps(found, owner.cataloged, owner.hasKnownLoss)
-	owner.setGaps(gaps.restrictTo(gaps.getExtents().subtract(restored)))
-	s.isCheckpointDue = s.isCheckpointDue || len(restored) > 0
-	owner.unloggedGaps = owner.unloggedGaps.add(owner.cataloged.selectTornData(found)...)
-	dead := found.subtract(gaps.lost)
-	owner.pendingDeadBytes += dead.getLength()
-	s.mutex.Unlock()
-	s.addDeadExtents(owner, dead)
-	s.notifyTasks()
+	r.catalog.adoptReloadedGap(owner, reloadedGap{gap: gap, scannedEnd: scanned.end, entries: parser.entries, found: found, trailer: trailer})
 }
 
 // HasUnreadableData reports whether the store may have records that are not in its index yet. It never blocks.
-func (s *Store) HasUnreadableData() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.ContainsFunc(s.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
+func (r *Recovery) HasUnreadableData() bool {
+	r.catalog.mutex.RLock()
+	defer r.catalog.mutex.RUnlock()
+	return slices.ContainsFunc(r.catalog.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
 }
 
 // IsRecoveringData is HasUnreadableData without the data whose read errors have proved permanent. It never blocks.
-func (s *Store) IsRecoveringData() bool {
-	return !s.areReadErrorsPermanent.Load() && s.HasUnreadableData()
+func (r *Recovery) IsRecoveringData() bool {
+	return !r.hasPermanentReadErrors.Load() && r.HasUnreadableData()
 }

@@ -52,7 +52,7 @@ type RemovalSpace struct {
 	// IsSelected is parallel to the keys of ReserveRemoval. At least one is selected.
 	IsSelected []bool
 
-	store                *Store
+	compactor            *Compactor
 	costBytes, holeBytes int64
 	isConfirmed          bool
 	// isLogFull is set while the last result of RecordLogResult wraps quota.ErrFull.
@@ -61,90 +61,87 @@ type RemovalSpace struct {
 
 // ReserveRemoval reserves space for the removal of keys, or of some if space is short. computeLogBytes returns what the caller
 // writes for a number of them. The error wraps quota.ErrFull.
-func (s *Store) ReserveRemoval(keys []record.Key, computeLogBytes func(keyCount int) int64) (*RemovalSpace, error) {
+func (c *Compactor) ReserveRemoval(keys []record.Key, computeLogBytes func(keyCount int) int64) (*RemovalSpace, error) {
 	computeCost := func(keyCount int) int64 {
 		return computeLogBytes(keyCount) + computeTombstoneBytes(keyCount) + edgeBytes
 	}
-	space := &RemovalSpace{IsSelected: slices.Repeat([]bool{true}, len(keys)), store: s, costBytes: computeCost(len(keys))}
-	deadline := s.runtime.Now().Add(removalSpaceTimeout)
-	s.admissionMutex.Lock()
-	defer s.admissionMutex.Unlock()
-	budget := s.awaitRemovalBudget(space.costBytes, deadline)
+	space := &RemovalSpace{IsSelected: slices.Repeat([]bool{true}, len(keys)), compactor: c, costBytes: computeCost(len(keys))}
+	deadline := c.runtime.Now().Add(removalSpaceTimeout)
+	c.admissionMutex.Lock()
+	defer c.admissionMutex.Unlock()
+	budget := c.awaitRemovalBudget(space.costBytes, deadline)
 	var err error
 	if space.costBytes > budget.UnreservedBytes {
 		err = space.narrowToBudget(keys, budget, computeCost)
 	}
 	if err != nil {
-		s.recordReclaimResult(stepRemoval, err)
+		c.recordReclaimResult(stepRemoval, err)
 		return nil, err
 	}
-	s.reservedRemovalBytes.Add(space.costBytes)
+	c.reservedRemovalBytes.Add(space.costBytes)
 	return space, nil
 }
 
-// computeTombstoneBytes returns the most that count tombstones take in the log and its mirror.
-func computeTombstoneBytes(count int) int64 { return 2 * tombstoneSize * int64(count) }
-
 // awaitRemovalBudget returns once costBytes fit outside the reserve, once no more space is about to be freed, or at deadline.
-func (s *Store) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (budget removalBudget) {
+func (c *Compactor) awaitRemovalBudget(costBytes int64, deadline sched.Instant) (budget removalBudget) {
 	for {
-		s.account.RestoreBallast()
-		reservedBytes := s.reservedRemovalBytes.Load()
-		budget.Spare = s.subtractPromises(s.account.MeasureSpare(), reservedBytes)
-		if s.isSpaceShort.Store(costBytes > budget.UnreservedBytes); !s.isSpaceShort.Load() {
+		c.account.RestoreBallast()
+		reservedBytes := c.reservedRemovalBytes.Load()
+		budget.Spare = c.subtractPromises(c.account.MeasureSpare(), reservedBytes)
+		if c.catalog.setSpaceShort(costBytes > budget.UnreservedBytes); costBytes <= budget.UnreservedBytes {
 			return budget
 		}
-		s.reclaimSignal.Notify()
-		s.isSpaceRequested.Store(true)
-		s.ResumeHoles()
-		if budget.TotalBytes < max(s.account.GetReclaimStepBytes(), 2*minCompactionBytes) && s.GetStats().UnreclaimedBytes == 0 {
-			s.requestEarlyCompaction(budget.Spare)
+		c.signals.Reclaim.Notify()
+		c.isSpaceRequested.Store(true)
+		c.ResumeHoles()
+		if budget.TotalBytes < max(c.account.GetReclaimStepBytes(), 2*minCompactionBytes) && c.measureUnreclaimedBytes() == 0 {
+			c.requestEarlyCompaction(budget.Spare)
 		}
-		s.EndRemovals()
-		budget.isReclaiming = reservedBytes > 0 || s.GetStats().UnreclaimedBytes > 0
-		if !budget.isReclaiming || s.runtime.Now() >= deadline {
-			budget.Spare = s.subtractPromises(s.account.MeasureSpare(), reservedBytes) // The reclaimer may just have finished.
+		c.EndRemovals()
+		budget.isReclaiming = reservedBytes > 0 || c.measureUnreclaimedBytes() > 0
+		if !budget.isReclaiming || c.runtime.Now() >= deadline {
+			budget.Spare = c.subtractPromises(c.account.MeasureSpare(), reservedBytes) // The reclaimer may just have finished.
 			return budget
 		}
-		sched.Sleep(s.runtime, removalSpacePollInterval)
+		sched.Sleep(c.runtime, removalSpacePollInterval)
 	}
 }
 
 // requestEarlyCompaction lowers the threshold of the segment with the greatest dead share, if the steps that fit spare gain space from it.
-// A surplus below the usual threshold of every segment would otherwise use up the reserve and free nothing.
-func (s *Store) requestEarlyCompaction(spare quota.Spare) {
-	divisor := s.computeStepBytes(spare) / minStepGainBytes
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var best *segment
-	for _, current := range s.segments {
+// A surplus below the usual threshold of every segment would otherwise use up the reserve and free nothing. It returns that segment, or nil.
+func (c *Compactor) requestEarlyCompaction(spare quota.Spare) (best *segment) {
+	divisor := c.computeStepBytes(spare) / minStepGainBytes
+	c.catalog.mutex.Lock()
+	defer c.catalog.mutex.Unlock()
+	for _, current := range c.catalog.segments {
 		// The footer that seals an open segment can exceed the spare space.
-		isEligible := current.state == stateSealed && current.drain == nil && s.canRewrite(current) && s.getMovableBytes(current) > 0 && current.hasUrgentWaste(divisor)
+		isEligible := current.state == stateSealed && c.getState(current).drain == nil && c.canRewrite(current) && c.getMovableBytes(current) > 0 && current.hasUrgentWaste(divisor)
 		if isEligible && (best == nil || current.getDeadShare() > best.getDeadShare()) {
 			best = current
 		}
 	}
 	if best != nil {
-		best.urgentWasteDivisor = divisor
-		s.rewriteSignal.Notify()
+		c.editState(best).urgentWasteDivisor = divisor
+		c.signals.Rewrite.Notify()
 	}
+	return best
 }
 
 // subtractPromises returns what promisedBytes and the queued tombstones leave of spare.
-func (s *Store) subtractPromises(spare quota.Spare, promisedBytes int64) quota.Spare {
-	s.mutex.RLock()
-	promisedBytes += computeTombstoneBytes(len(s.queuedTombstones))
-	s.mutex.RUnlock()
+func (c *Compactor) subtractPromises(spare quota.Spare, promisedBytes int64) quota.Spare {
+	c.catalog.mutex.RLock()
+	promisedBytes += computeTombstoneBytes(c.catalog.countQueuedTombstones())
+	c.catalog.mutex.RUnlock()
 	return quota.Spare{UnreservedBytes: spare.UnreservedBytes - promisedBytes, TotalBytes: spare.TotalBytes - promisedBytes}
 }
 
 // narrowToBudget selects the keys of the segment that is closest to its compaction, as far as budget allows.
 // Removals from all segments alike could use up the space before any of them is worth compacting.
 func (r *RemovalSpace) narrowToBudget(keys []record.Key, budget removalBudget, computeCost func(keyCount int) int64) error {
-	s := r.store
-	items := s.newBatchReader(keys, checkCRC).unread
+	c := r.compactor
+	items := c.catalog.listCopies(keys)
 	deadShares := map[*segment]float64{}
-	runInBatches(s.mutex.RLocker(), len(items), func(index int) {
+	runInBatches(c.catalog.mutex.RLocker(), len(items), func(index int) {
 		owner := items[index].owner
 		deadShares[owner] = owner.getDeadShare()
 	})
@@ -154,7 +151,7 @@ func (r *RemovalSpace) narrowToBudget(keys []record.Key, budget removalBudget, c
 		count++
 	}
 	for ; count > 0; count /= 2 {
-		if r.costBytes, r.holeBytes = computeCost(count), s.measureHoles(items[:count]); budget.allowsRemoval(r.costBytes, r.holeBytes) {
+		if r.costBytes, r.holeBytes = computeCost(count), c.measureHoles(items[:count]); budget.allowsRemoval(r.costBytes, r.holeBytes) {
 			clear(r.IsSelected)
 			for _, item := range items[:count] {
 				r.IsSelected[item.keyIndex] = true
@@ -166,10 +163,10 @@ func (r *RemovalSpace) narrowToBudget(keys []record.Key, budget removalBudget, c
 }
 
 // measureHoles returns the space that the removal of items frees without a compaction.
-func (s *Store) measureHoles(items []batchItem) (holeBytes int64) {
-	s.mutex.RLock()
-	isPunchUnsupported := s.isPunchUnsupported
-	s.mutex.RUnlock()
+func (c *Compactor) measureHoles(items []batchItem) (holeBytes int64) {
+	c.catalog.mutex.RLock()
+	isPunchUnsupported := c.isPunchUnsupported
+	c.catalog.mutex.RUnlock()
 	if isPunchUnsupported {
 		return 0
 	}
@@ -177,7 +174,7 @@ func (s *Store) measureHoles(items []batchItem) (holeBytes int64) {
 	for index, item := range items {
 		copies[index] = item.location
 	}
-	for _, group := range s.groupBySegment(copies) {
+	for _, group := range c.catalog.groupBySegment(copies) {
 		for _, removed := range group.extents {
 			holeBytes += removed.getWholeBlocks().getLength()
 		}
@@ -187,10 +184,10 @@ func (s *Store) measureHoles(items []batchItem) (holeBytes int64) {
 
 // Confirm must precede the first write. It returns an error that wraps quota.ErrFull if another program has taken the space meanwhile.
 func (r *RemovalSpace) Confirm() error {
-	s := r.store
+	c := r.compactor
 	r.isConfirmed = true
-	earlierBytes := s.confirmedRemovalBytes.Add(r.costBytes) - r.costBytes
-	budget := removalBudget{Spare: s.subtractPromises(s.account.MeasureFilesystemSpare(), earlierBytes)}
+	earlierBytes := c.confirmedRemovalBytes.Add(r.costBytes) - r.costBytes
+	budget := removalBudget{Spare: c.subtractPromises(c.account.MeasureFilesystemSpare(), earlierBytes)}
 	if !budget.allowsRemoval(r.costBytes, r.holeBytes) {
 		return fmt.Errorf("%w: the %d bytes that were reserved for a removal are no longer free", quota.ErrFull, r.costBytes)
 	}
@@ -201,16 +198,16 @@ func (r *RemovalSpace) Confirm() error {
 // XFS needs hundreds of KiB to create a file. An error that wraps quota.ErrFull counts like a refusal by ReserveRemoval.
 func (r *RemovalSpace) RecordLogResult(err error) {
 	if r.isLogFull = errors.Is(err, quota.ErrFull); r.isLogFull {
-		r.store.recordReclaimResult(stepRemoval, err)
+		r.compactor.recordReclaimResult(stepRemoval, err)
 	}
 }
 
 // Release must be called once, after the removal is committed or given up.
 func (r *RemovalSpace) Release() {
 	if !r.isLogFull {
-		r.store.recordReclaimResult(stepRemoval, nil)
+		r.compactor.recordReclaimResult(stepRemoval, nil)
 	}
-	if r.store.reservedRemovalBytes.Add(-r.costBytes); r.isConfirmed {
-		r.store.confirmedRemovalBytes.Add(-r.costBytes)
+	if r.compactor.reservedRemovalBytes.Add(-r.costBytes); r.isConfirmed {
+		r.compactor.confirmedRemovalBytes.Add(-r.costBytes)
 	}
 }

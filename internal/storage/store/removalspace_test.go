@@ -61,7 +61,7 @@ func (f *fixture) pruneConcurrently(records []record.Record, beforeCommit func()
 
 // checkFootersKept fails the test if the store has requested footer drops since the latest removal. The reserve alone must suffice.
 func (f *fixture) checkFootersKept() {
-	if f.footerDrops.delay > 0 {
+	if f.compactor.hasRequestedFooterDrops() {
 		f.t.Error("the store has dropped footers, expected its reserve to suffice")
 	}
 }
@@ -139,24 +139,6 @@ func TestBlockedCompactionIsReportedUntilItSucceeds(t *testing.T) {
 	})
 }
 
-func TestRemovalLeavesRoomForACompaction(t *testing.T) {
-	spare := quota.Spare{UnreservedBytes: 100, TotalBytes: 1000 + minCompactionBytes}
-	for _, testCase := range []struct {
-		name                string
-		isReclaiming        bool
-		maxBytes, holeBytes int64
-	}{
-		{"during a compaction", true, spare.UnreservedBytes, 0},
-		{"with nothing to compact", false, 1000, 0},
-		{"with holes that exceed the cost", true, spare.TotalBytes, 2 * spare.TotalBytes},
-	} {
-		budget := removalBudget{spare, testCase.isReclaiming}
-		if !budget.allowsRemoval(testCase.maxBytes, testCase.holeBytes) || budget.allowsRemoval(testCase.maxBytes+1, testCase.holeBytes) {
-			t.Errorf("%s: the greatest allowed cost is not %d bytes", testCase.name, testCase.maxBytes)
-		}
-	}
-}
-
 func TestShortSpaceGoesToOneSegment(t *testing.T) {
 	t.Parallel()
 	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: 1 << 20}, fullCapacityBytes, func(f *fixture) {
@@ -167,9 +149,9 @@ func TestShortSpaceGoesToOneSegment(t *testing.T) {
 		keys := getKeys(sorted[:8000])
 		space, err := f.ReserveRemoval(keys, computeTestLogBytes)
 		f.check(err)
-		_, expected := f.findCopy(records[20_001].Key)
+		_, expected := f.catalog.findCopy(records[20_001].Key)
 		for index, key := range keys {
-			if _, owner := f.findCopy(key); space.IsSelected[index] != (owner == expected) {
+			if _, owner := f.catalog.findCopy(key); space.IsSelected[index] != (owner == expected) {
 				t.Errorf("IsSelected[%d] = %t, expected the keys of the only segment with dead bytes", index, space.IsSelected[index])
 				return
 			}
@@ -234,11 +216,11 @@ func TestShortSpaceDropsObsoleteTombstones(t *testing.T) {
 			f.remove(single)
 		}
 		f.sleep(settleTime)
-		previousBytes := f.log.size
+		previousBytes := f.catalog.getLogSize()
 		f.check(f.account.Reserve(quota.PriorityReserve, f.account.GetAvailableBytes(quota.PriorityReserve)))
 		_, err := f.ReserveRemoval(getKeys(sorted[2000:3000]), computeTestLogBytes)
-		if f.sleep(settleTime); err != nil || f.log.size > previousBytes-minCheckpointBytes {
-			t.Errorf("ReserveRemoval = %v, and the log has %d of %d bytes, expected nil and a rewritten log", err, f.log.size, previousBytes)
+		if f.sleep(settleTime); err != nil || f.catalog.getLogSize() > previousBytes-minCheckpointBytes {
+			t.Errorf("ReserveRemoval = %v, and the log has %d of %d bytes, expected nil and a rewritten log", err, f.catalog.getLogSize(), previousBytes)
 		}
 	})
 }

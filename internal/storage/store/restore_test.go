@@ -277,7 +277,7 @@ func TestTornGapYieldsNoTombstone(t *testing.T) {
 		f.check(f.open())
 		f.checkLoss("hole after the cataloged end", false)
 		f.sleep(settleTime)
-		f.check(f.rewriteLog())
+		f.forceCheckpoint()
 		f.kill()
 		f.restoreFile(damage, false)
 		f.check(f.open())
@@ -297,8 +297,8 @@ func checkCachedFooterOfTruncatedFile(t *testing.T, isCataloged bool) {
 		records := makeRecords(1, 15_000, 100)
 		f.putEach(records[:1])
 		f.putEach(records[1:])
-		entry, owner := f.findCopy(records[1].Key)
-		logSize := f.log.size
+		entry, owner := f.catalog.findCopy(records[1].Key)
+		logSize := f.catalog.getLogSize()
 		f.check(f.Close())
 		if f.kill(); !isCataloged {
 			f.truncateFile(tombstoneLogName, logSize)
@@ -310,7 +310,7 @@ func checkCachedFooterOfTruncatedFile(t *testing.T, isCataloged bool) {
 		added := makeEqualRecords(2, 100, 10_000)
 		f.putEach(added)
 		f.sleep(settleTime)
-		f.check(f.cacheFooters(testCapacityBytes))
+		f.check(f.recovery.cacheFooters(testCapacityBytes))
 		f.kill()
 		f.readFile(footerCacheName)
 		f.restoreFile(damage, false)

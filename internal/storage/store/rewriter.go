@@ -21,7 +21,7 @@ const (
 
 // rewriter is the state of the task that compacts, sorts and merges segments, one output segment at a time.
 type rewriter struct {
-	*Store
+	*Compactor
 	// compaction runs to its end. reordering is a sort or merge, which yields to compactions between outputs, and ends an output early for a transfer.
 	compaction, reordering *rewriteJob
 	// caughtUpAt is when nothing was last left to reorder, and caughtUpVersion the layoutVersion at that time.
@@ -33,26 +33,27 @@ type rewriter struct {
 	diskBudgetEndsAt sched.Instant
 }
 
-func (s *Store) runRewriter() {
-	r := &rewriter{Store: s}
-	s.runTask(s.rewriteSignal, r.runPass)
+// runRewriter compacts, sorts and merges segments until the disk is closed or has failed.
+func (c *Compactor) runRewriter() {
+	r := &rewriter{Compactor: c}
+	c.disk.runTask(c.signals.Rewrite, r.runPass)
 }
 
 func (r *rewriter) runPass() (time.Duration, error) {
-	if r.isStopping.Load() {
+	if r.disk.isStopping() {
 		return sched.Forever, nil
 	}
 	if r.isSpaceRequested.Swap(false) {
 		r.abortReordering()
 	}
-	if err := r.dropObsoleteFooters(); err != nil {
+	if err := r.recovery.dropObsoleteFooters(); err != nil {
 		return sched.Forever, err
 	}
 	timeout, err := r.runCompaction()
 	if timeout == 0 || err != nil {
 		return timeout, err
 	}
-	r.reclaimSignal.Notify() // Small holes wait for a compaction, which later writes to the segment may have made unnecessary.
+	r.signals.Reclaim.Notify() // Small holes wait for a compaction, which later writes to the segment may have made unnecessary.
 	if r.options.ArrivalOrder {
 		return timeout, nil
 	}
@@ -65,9 +66,9 @@ func (r *rewriter) runCompaction() (time.Duration, error) {
 	var err error
 	if r.compaction == nil {
 		awaitedKeys, now := r.listAwaitedKeys(), r.runtime.Now()
-		r.mutex.RLock()
+		r.catalog.mutex.RLock()
 		sources, timeout := r.planCompaction(now, awaitedKeys)
-		r.mutex.RUnlock()
+		r.catalog.mutex.RUnlock()
 		if len(sources) == 0 {
 			if timeout == sched.Forever {
 				timeout = r.regainStateReserve(now)
@@ -79,11 +80,11 @@ func (r *rewriter) runCompaction() (time.Duration, error) {
 	if err == nil {
 		r.compaction, err = r.advanceJob(r.compaction)
 	}
-	r.mutex.Lock()
+	r.catalog.mutex.Lock()
 	r.isCompactionBlocked = err != nil
-	r.mutex.Unlock()
+	r.catalog.mutex.Unlock()
 	r.recordReclaimResult(stepCompaction, err)
-	if r.reclaimSignal.Notify(); err == nil {
+	if r.signals.Reclaim.Notify(); err == nil {
 		return 0, nil
 	}
 	r.abortReordering()
@@ -97,11 +98,11 @@ func (r *rewriter) regainStateReserve(now sched.Instant) time.Duration {
 		return sched.Forever
 	}
 	var delay time.Duration
-	r.mutex.RLock()
-	for _, current := range r.segments {
-		delay = max(delay, current.lastRemovalAt.Add(removalSpaceTimeout).Sub(now))
+	r.catalog.mutex.RLock()
+	for _, current := range r.catalog.segments {
+		delay = max(delay, r.getState(current).lastRemovalAt.Add(removalSpaceTimeout).Sub(now))
 	}
-	r.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	if delay > 0 {
 		return delay
 	}
@@ -111,8 +112,8 @@ func (r *rewriter) regainStateReserve(now sched.Instant) time.Duration {
 
 // computeStepBytes returns the size of a compaction's step that may use the ballast.
 // Each output wastes about a block, which a step of minOutputBytes may not regain.
-func (s *Store) computeStepBytes(spare quota.Spare) int64 {
-	return max(minOutputBytes, min(s.account.GetReclaimStepBytes(), spare.TotalBytes/2))
+func (c *Compactor) computeStepBytes(spare quota.Spare) int64 {
+	return max(minOutputBytes, min(c.account.GetReclaimStepBytes(), spare.TotalBytes/2))
 }
 
 // abortReordering frees the space of the copies that a running sort or merge has moved.
@@ -126,13 +127,13 @@ func (r *rewriter) abortReordering() {
 // listAwaitedKeys returns the keys whose removal compactions wait for. Without holes, each step of a join would otherwise
 // copy the same segments again. Nothing waits once the unreclaimed bytes reach half of the space that uploads have left.
 func (r *rewriter) listAwaitedKeys() record.RangeSet {
-	r.mutex.RLock()
+	r.catalog.mutex.RLock()
 	getOutgoingKeys, isPunchUnsupported := r.getOutgoingKeys, r.isPunchUnsupported
-	r.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	if !isPunchUnsupported || getOutgoingKeys == nil {
 		return nil
 	}
-	if bytes := r.GetStats().UnreclaimedBytes; bytes == 0 || bytes >= r.measureSpareBytes(r.account.GetAvailableBytes(quota.PriorityClient)) {
+	if bytes := r.measureUnreclaimedBytes(); bytes == 0 || bytes >= r.measureSpareBytes(r.account.GetAvailableBytes(quota.PriorityClient)) {
 		return nil
 	}
 	return getOutgoingKeys()
@@ -148,22 +149,28 @@ func (r *rewriter) startCompaction(sources []*segment) (*rewriteJob, error) {
 	}
 	maxBytes := max(stepBytes, r.measureSpareBytes(r.account.GetAvailableBytes(quota.PriorityReclaim)))
 	job := &rewriteJob{sources: sources, isCompaction: true, mayUseBallast: maxBytes == stepBytes}
-	r.mutex.RLock()
+	r.catalog.mutex.RLock()
 	job.layout, job.skipsLarge = r.buildLayout(), !r.isPunchUnsupported
-	r.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	job.outputBytes = job.layout.segmentBytes
 	return r.startJob(job, maxBytes), nil
 }
 
-// measureSpareBytes returns the most that a job may write: half of what both the filesystem and quotaBytes have room for.
-func (r *rewriter) measureSpareBytes(quotaBytes int64) int64 {
-	if freeBytes, err := r.disk.fs.GetFreeBytes(); err == nil { // Otherwise a failed write sets diskBudget.
+// measureHalfOfFreeBytes returns half of what both the filesystem and quotaBytes have room for.
+func (c *Compactor) measureHalfOfFreeBytes(quotaBytes int64) int64 {
+	if freeBytes, err := c.disk.fs.GetFreeBytes(); err == nil { // Otherwise a failed write sets diskBudget.
 		quotaBytes = min(quotaBytes, freeBytes)
 	}
-	if r.runtime.Now() < r.diskBudgetEndsAt {
-		return min(quotaBytes/2, r.diskBudget)
-	}
 	return quotaBytes / 2
+}
+
+// measureSpareBytes returns the most that a job may write: measureHalfOfFreeBytes, within diskBudget.
+func (r *rewriter) measureSpareBytes(quotaBytes int64) int64 {
+	spareBytes := r.measureHalfOfFreeBytes(quotaBytes)
+	if r.runtime.Now() < r.diskBudgetEndsAt {
+		return min(spareBytes, r.diskBudget)
+	}
+	return spareBytes
 }
 
 // runReordering writes one output of a sort or merge and returns 0, or returns the time until one may run.
@@ -171,10 +178,10 @@ func (r *rewriter) runReordering() (timeout time.Duration, err error) {
 	if r.reordering == nil {
 		return r.planReordering()
 	}
-	r.mutex.RLock()
+	r.catalog.mutex.RLock()
 	r.reordering.isOverdue = r.reordering.isOverdue || r.isBurstTooLong()
 	awaitsHoles := slices.ContainsFunc(r.reordering.sources, func(source *segment) bool { return !source.isDead() && r.needsHoles(source) })
-	r.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	if r.reordering.shouldYield() {
 		if delay := max(r.getTransferPause(), r.computeOutgoingDelay()); delay > 0 {
 			return delay, nil
@@ -182,9 +189,9 @@ func (r *rewriter) runReordering() (timeout time.Duration, err error) {
 			return idleTimeout, nil
 		}
 	}
-	r.mutex.Lock()
+	r.catalog.mutex.Lock()
 	r.startDraining(r.reordering.sources)
-	r.mutex.Unlock()
+	r.catalog.mutex.Unlock()
 	if r.reordering, err = r.advanceJob(r.reordering); err != nil {
 		return sched.Forever, err
 	}
@@ -193,15 +200,15 @@ func (r *rewriter) runReordering() (timeout time.Duration, err error) {
 
 // computeOutgoingDelay returns how long reordering waits for removals, which is at most maxBurstDuration in all.
 func (r *rewriter) computeOutgoingDelay() time.Duration {
-	r.mutex.RLock()
+	r.catalog.mutex.RLock()
 	getOutgoingKeys := r.getOutgoingKeys
-	r.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	if getOutgoingKeys == nil {
 		return 0
 	}
 	keys, recordCount, now := getOutgoingKeys(), int64(0), r.runtime.Now()
 	for _, bounds := range keys.Intersect(record.RangeSet{r.reordering.remaining}) {
-		count, _ := r.CountRange(bounds)
+		count, _ := r.catalog.CountRange(bounds)
 		recordCount += count
 	}
 	return min(r.outgoing.computeDelay(now, keys, recordCount), r.reordering.startedAt.Add(maxBurstDuration).Sub(now))
@@ -215,12 +222,12 @@ func (r *rewriter) isBurstTooLong() bool {
 // planReordering starts the sort or merge that is due, if bursts have paused, and updates pendingRewriteBytes.
 func (r *rewriter) planReordering() (time.Duration, error) {
 	now := r.runtime.Now()
-	r.mutex.RLock()
+	r.catalog.mutex.RLock()
 	sorting, version := r.planSort(now), r.layoutVersion
 	untilPause, isOverdue := r.activity.lastBurstAt.Add(idleTimeout).Sub(now), sorting.isOverdue || r.isBurstTooLong()
 	r.pendingRewriteBytes.Store(max(r.pendingRewriteBytes.Load(), sumLiveBytes(sorting.sources)))
-	awaitsReclaimer := slices.ContainsFunc(r.segments, func(current *segment) bool { return current.isDead() || r.needsHoles(current) })
-	r.mutex.RUnlock()
+	awaitsReclaimer := slices.ContainsFunc(r.catalog.segments, func(current *segment) bool { return current.isDead() || r.needsHoles(current) })
+	r.catalog.mutex.RUnlock()
 	switch {
 	case version == r.caughtUpVersion && r.pendingRewriteBytes.Load() == 0:
 		r.caughtUpAt = now
@@ -234,12 +241,12 @@ func (r *rewriter) planReordering() (time.Duration, error) {
 	maxBytes := r.measureSpareBytes(r.account.GetScratchBytes())
 	hasRoom := maxBytes >= r.options.getSeekBytes()
 	job := &rewriteJob{sources: sorting.sources, startedAt: now, isOverdue: isOverdue}
-	r.mutex.RLock()
+	r.catalog.mutex.RLock()
 	dueBytes := sumLiveBytes(job.sources)
 	if job.layout = r.buildLayout(); hasRoom && dueBytes == 0 {
 		job.sources, dueBytes = r.planMerge(job.layout, maxBytes)
 	}
-	r.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	if hasRoom && dueBytes > 0 {
 		r.pendingRewriteBytes.Store(dueBytes)
 		job.outputBytes = job.layout.getOutputBytes(maxBytes)
@@ -250,10 +257,10 @@ func (r *rewriter) planReordering() (time.Duration, error) {
 		r.pendingRewriteBytes.Store(0)
 		return r.diskBudgetEndsAt.Sub(now), nil
 	}
-	r.mutex.Lock()
-	r.rewriteCreditBytes = min(r.rewriteCreditBytes, r.computeBacklogCredit()+r.index.bytes/savedCreditDivisor)
-	r.mutex.Unlock()
-	err := r.cacheFooters(maxBytes)
+	r.catalog.mutex.Lock()
+	r.rewriteCreditBytes = min(r.rewriteCreditBytes, r.computeBacklogCredit()+r.catalog.getIndex().getBytes()/savedCreditDivisor)
+	r.catalog.mutex.Unlock()
+	err := r.recovery.cacheFooters(maxBytes)
 	r.caughtUpAt, r.caughtUpVersion = now, version
 	r.pendingRewriteBytes.Store(0)
 	return sorting.timeout, err

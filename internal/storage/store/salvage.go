@@ -8,13 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
@@ -24,34 +21,25 @@ import (
 // Invariant: a lost gap becomes dead space only after its salvage file is durable.
 const salvagePrefix = directoryName + "/lost-"
 
+// The errors of CheckLostData that a retry is unlikely to clear.
 var (
 	errRestored      = errors.New("a restored file has entries that are not indexed")
 	errUnreadableGap = errors.New("a lost gap is unreadable")
 )
 
-// salvageState is the progress of a segment's salvage in this process. Except for isRestored, only the reclaimer writes it.
-type salvageState struct {
-	isComplete bool
-	// isRestored reports that checkLostData has found an entry.
-	isRestored bool
-	// retryAt is zero until an attempt has failed.
-	retryAt sched.Instant
-	backoff sched.Backoff
-}
-
 // checkLostData returns an error unless the lost data of source, and the file after its dataEnd, still have no intact entry. The operator may have
 // restored the file since Open, and only the next Open indexes such entries.
-func (s *Store) checkLostData(source *segment) (err error) {
-	s.mutex.RLock()
-	lost, isRestored := source.gaps.lost.add(source.truncated.gaps.lost...), source.salvage.isRestored
+func (r *Recovery) checkLostData(source *segment) (err error) {
+	r.catalog.mutex.RLock()
+	lost, isRestored := source.gaps.lost.add(source.truncated.gaps.lost...), source.isRestored
 	dataEnd, removed := source.dataEnd, source.truncated.tombstones
-	s.mutex.RUnlock()
+	r.catalog.mutex.RUnlock()
 	if len(lost) == 0 && !source.mayBeTruncated {
 		return nil
 	} else if isRestored {
 		return errRestored
 	}
-	file, err := s.disk.fs.Open(source.name) // A cached handle would not show a replaced file.
+	file, err := r.disk.fs.Open(source.name) // A cached handle would not show a replaced file.
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -75,80 +63,61 @@ func (s *Store) checkLostData(source *segment) (err error) {
 	if len(parser.entries) == 0 {
 		return nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	source.salvage.isRestored = true
+	r.catalog.markRestored(source)
 	return errRestored
 }
 
 // HasRestoredData reports whether a file that was put back since Open is known to need the next Open. It never blocks.
-func (s *Store) HasRestoredData() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.hasUnknownSegment.Load() || slices.ContainsFunc(s.segments, func(current *segment) bool { return current.salvage.isRestored })
+func (r *Recovery) HasRestoredData() bool {
+	r.catalog.mutex.RLock()
+	defer r.catalog.mutex.RUnlock()
+	return r.hasUnknownSegment.Load() || slices.ContainsFunc(r.catalog.segments, func(current *segment) bool { return current.isRestored })
 }
 
 // CheckRestoredData looks for segment files and entries that Open did not find, and returns an error if that fails or HasRestoredData holds.
 // A segment that is created or unlinked meanwhile can count as restored until the next call.
-func (s *Store) CheckRestoredData() error {
-	names, err := listDirectory(s.disk.fs)
+func (r *Recovery) CheckRestoredData() error {
+	names, err := listDirectory(r.disk.fs)
 	if err != nil {
 		return err
 	}
-	s.mutex.RLock()
-	s.hasUnknownSegment.Store(slices.ContainsFunc(names, func(name string) bool {
+	r.catalog.mutex.RLock()
+	r.hasUnknownSegment.Store(slices.ContainsFunc(names, func(name string) bool {
 		_, _, isSegment := parseSegmentName(name)
-		return isSegment && !slices.ContainsFunc(s.segments, func(current *segment) bool { return current.name == name })
+		return isSegment && !slices.ContainsFunc(r.catalog.segments, func(current *segment) bool { return current.name == name })
 	}))
 	// The reloader indexes the entries of a segment with unreadable data.
-	readable := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return len(current.unreadable) > 0 })
-	if s.mutex.RUnlock(); s.HasRestoredData() {
+	readable := slices.DeleteFunc(slices.Clone(r.catalog.segments), func(current *segment) bool { return len(current.unreadable) > 0 })
+	if r.catalog.mutex.RUnlock(); r.HasRestoredData() {
 		return errRestored
 	}
 	for _, current := range readable {
-		if err := s.checkLostData(current); err != nil {
+		if err := r.checkLostData(current); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// findMissingData returns the losses other than mere read errors. It must precede the background tasks.
-func (s *Store) findMissingData() []string {
-	return slices.DeleteFunc(s.ListLosses(), func(loss string) bool {
-		return slices.ContainsFunc(s.segments, func(current *segment) bool {
-			return len(current.unreadable) > 0 && len(current.truncated.gaps.lost) == 0 && strings.HasPrefix(loss, current.name)
-		})
-	})
-}
-
 // ListMissingData returns the elements of ListLosses that only a restored file can undo. The caller must not modify them.
-func (s *Store) ListMissingData() []string { return s.missingData }
+func (r *Recovery) ListMissingData() []string { return r.missingData }
 
-// salvageSegment adds the lost gaps of source to its dead space or, after a read error or without room, schedules a retry.
-func (s *Store) salvageSegment(source *segment) {
+// salvageSegment saves the lost gaps of source, in a file of at most the result of measureMaxBytes, and adds them to its dead space.
+func (r *Recovery) salvageSegment(source *segment, measureMaxBytes func() int64) error {
 	lost := source.gaps.lost // It is constant in a segment without unreadable data.
-	if s.checkLostData(source) != nil || s.files.useFile(source, func(file vfs.File) error { return s.writeSalvageFile(file, source.salt, lost) }) != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		source.salvage.backoff.First, source.salvage.backoff.Max = time.Second, maxReloadDelay
-		source.salvage.retryAt = s.runtime.Now().Add(source.salvage.backoff.NextDelay())
-		return
+	if err := r.checkLostData(source); err != nil {
+		return err
 	}
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	s.mutex.Lock()
-	source.salvage.isComplete = true
-	source.pendingDeadBytes += lost.getLength()
-	s.isCheckpointDue = true // The log may lack a gap that the reloader has found.
-	s.mutex.Unlock()
-	s.addDeadExtents(source, lost)
-	s.notifyTasks()
+	err := r.files.useFile(&source.segmentFile, func(file vfs.File) error { return r.writeSalvageFile(file, source.salt, lost, measureMaxBytes) })
+	if err == nil {
+		r.catalog.completeSalvage(source, lost)
+	}
+	return err
 }
 
 // writeSalvageFile durably stores the data of source in lost, unless it is all zeros.
 // The name depends on the content, so a repetition after a crash adds no file, and replaces none with other data.
-func (s *Store) writeSalvageFile(source vfs.File, owner salt, lost extentSet) error {
+func (r *Recovery) writeSalvageFile(source vfs.File, owner salt, lost extentSet, measureMaxBytes func() int64) error {
 	digest, sizeBytes := xxhash.New(), int64(0)
 	err := encodeLostData(source, lost, func(encoded []byte) error {
 		sizeBytes += int64(len(encoded))
@@ -158,19 +127,18 @@ func (s *Store) writeSalvageFile(source vfs.File, owner salt, lost extentSet) er
 	if err != nil || sizeBytes == 0 {
 		return err
 	}
-	spareBytes := (&rewriter{Store: s}).measureSpareBytes(s.account.GetAvailableBytes(quota.PriorityReserve))
-	if sizeBytes > max(minOutputBytes, spareBytes) {
+	if spareBytes := measureMaxBytes(); sizeBytes > spareBytes {
 		return fmt.Errorf("%w: a salvage file needs %d bytes, and %d are spare", quota.ErrFull, sizeBytes, spareBytes)
 	}
 	name := fmt.Sprintf("%s%016x-%016x", salvagePrefix, owner, digest.Sum64())
-	previous, _ := s.disk.fs.Stat(name) // The quota has counted nothing if this fails.
+	previous, _ := r.disk.fs.Stat(name) // The quota has counted nothing if this fails.
 	var output vfs.File
-	err = s.account.RetryWithReserve(func() (err error) {
-		output, err = s.replaceFile(quota.PriorityReserve, name, sizeBytes, func(file vfs.File) error {
+	err = r.account.RetryWithReserve(func() (err error) {
+		output, err = r.disk.replaceFile(quota.PriorityReserve, name, sizeBytes, func(file vfs.File) error {
 			var offset int64
 			return encodeLostData(source, lost, func(encoded []byte) error {
 				offset += int64(len(encoded))
-				return cmp.Or(s.checkWritable(), s.disk.write(file, encoded, offset-int64(len(encoded))))
+				return cmp.Or(r.disk.checkWritable(), r.disk.write(file, encoded, offset-int64(len(encoded))))
 			})
 		})
 		return err
@@ -178,7 +146,7 @@ func (s *Store) writeSalvageFile(source vfs.File, owner salt, lost extentSet) er
 	if err != nil {
 		return err
 	}
-	s.account.Release(previous.AllocatedBytes - vfs.RoundUp(sizeBytes))
+	r.account.Release(previous.AllocatedBytes - vfs.RoundUp(sizeBytes))
 	return output.Close()
 }
 

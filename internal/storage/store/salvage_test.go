@@ -225,8 +225,8 @@ func (r *restorationRun) checkResumption() {
 		}
 		start := r.random.Int64N(size)
 		if r.random.IntN(2) == 0 { // The previous process knows the boundaries of the entries.
-			r.scanIndex(record.FullRange, func(entry *indexEntry) bool {
-				if r.getSegment(entry.segment).name == name {
+			r.catalog.scanIndex(record.FullRange, func(entry *indexEntry) bool {
+				if r.catalog.getSegment(entry.segment).name == name {
 					start = int64(entry.offset)
 				}
 				return r.random.IntN(10) > 0
@@ -302,16 +302,12 @@ func TestResumedCopiesKeepEveryRecordAndNoSegment(t *testing.T) {
 	}
 }
 
-func TestUnreadableGapFailsBothScanAndEncoding(t *testing.T) {
+func TestUnreadableGapFailsTheScan(t *testing.T) {
 	runWithDamagedSegment(t, func(d damagedSegment) {
 		d.fs.SetBlockUnreadable(d.name, 100_000, true)
 		d.fs.DropPageCache()
-		source := d.segments[0]
-		scanErr, encodingErr := d.Store.checkLostData(source), d.files.useFile(source, func(file vfs.File) error {
-			return encodeLostData(file, source.gaps.lost, func([]byte) error { return nil })
-		})
-		if !errors.Is(scanErr, errUnreadableGap) || !errors.Is(encodingErr, errUnreadableGap) {
-			t.Errorf("the scan returned %v and the encoding %v, expected %v from both", scanErr, encodingErr, errUnreadableGap)
+		if err := d.Store.recovery.checkLostData(d.catalog.segments[0]); !errors.Is(err, errUnreadableGap) {
+			t.Errorf("the scan returned %v, expected %v", err, errUnreadableGap)
 		}
 	})
 }

@@ -5,15 +5,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
-)
-
-// A segment may keep dead bytes that no hole can return, up to 1/wasteDivisor of its live bytes plus
-// edgeBytes for the segment and for each pinned record. They count as overhead. Beyond that it is compacted.
-const (
-	wasteDivisor = 32
-	edgeBytes    = 2 * vfs.BlockSize
 )
 
 type segmentState uint8
@@ -24,19 +16,14 @@ const (
 	stateInstalling              // a rewrite is about to give it its final name
 )
 
-// segment describes one file. Store.mutex protects state and every field after it.
+// segment describes one file. Only this package modifies it. Catalog.Mutex protects state and every field after it,
+// so the caller of a method holds that mutex unless the field is constant.
 type segment struct {
-	id   segmentID
-	salt salt
-	kind segmentKind
-	name string
-
-	// fileCache.mutex protects handle and isUncacheable.
-	handle        *fileHandle
-	isUncacheable bool
+	segmentFile
 
 	state segmentState
-	lane  *lane // set in stateAppending
+	// seal, which is set in stateAppending, returns once the writer has sealed the segment.
+	seal func()
 	// dataEnd is the end of the durable entries.
 	dataEnd uint32
 	// footerSpans holds, for each footer block, the data that the block lists.
@@ -48,7 +35,8 @@ type segment struct {
 	cataloged    catalogEntry
 	unloggedGaps extentSet
 	gaps         gapSet
-	salvage      salvageState
+	// isSalvaged reports that a salvage file has the lost gaps, and isRestored that they have intact entries again.
+	isSalvaged, isRestored bool
 	// truncated is what the log states about the data after dataEnd. Writing it also takes tombstoneLog.mutex.
 	truncated truncatedTail
 	// hasKnownLoss reports that the file or its catalog entry is damaged, so that no gap can be taken for a torn write.
@@ -74,14 +62,6 @@ type segment struct {
 	// bounds contains every key that was indexed here, if hasBounds.
 	bounds    record.Range
 	hasBounds bool
-	// urgentWasteDivisor, unless zero, replaces wasteDivisor, because removals have run out of space.
-	urgentWasteDivisor int64
-	// isFooterDropDue reports that removals wait for the space of the footer.
-	isFooterDropDue bool
-	// drain is set for a source of a sort or merge that has no other dead space to free.
-	drain *drain
-	// cachedFooterBytes is the space of the segment in the footer cache.
-	cachedFooterBytes int64
 
 	// pendingDeadBytes is the data under queued tombstones and uncommitted removals.
 	pendingDeadBytes int64
@@ -90,12 +70,6 @@ type segment struct {
 	// punched is the part of dead.holes that has been deallocated. Only the reclaimer writes it.
 	punched      extentSet
 	punchedBytes int64
-
-	lastWriteAt sched.Instant
-	// Removals have followed each other without a pause from firstRemovalAt to lastRemovalAt.
-	firstRemovalAt, lastRemovalAt sched.Instant
-	// firstHoleAt is the removal that first left a whole block dead.
-	firstHoleAt sched.Instant
 }
 
 func (g *segment) includeKey(key record.Key) {
@@ -120,38 +94,38 @@ func (g *segment) isDead() bool {
 	return g.dead.bytes == int64(g.dataEnd) && !g.hasUnsalvagedData() && (g.state == stateSealed || g.state == stateAppending && g.dataEnd > 0)
 }
 
-// drawSegment returns a segment with a new random name.
-func (s *Store) drawSegment(kind segmentKind) *segment {
+// drawSegment returns a segment with a new random name, for which the caller charges chargedBytes to the quota.
+func (c *Catalog) drawSegment(kind segmentKind, chargedBytes int64) *segment {
 	var random [8]byte
-	s.runtime.FillRandom(random[:])
+	c.runtime.FillRandom(random[:])
 	drawn := salt(byteOrder.Uint64(random[:]))
-	return &segment{salt: drawn, kind: kind, name: formatSegmentName(drawn, kind)}
+	return &segment{segmentFile: segmentFile{salt: drawn, kind: kind, name: formatSegmentName(drawn, kind)}, chargedBytes: chargedBytes}
 }
 
 // addSegment gives added its id. The caller holds the mutex, as for every function below.
-func (s *Store) addSegment(added *segment) {
-	s.lastSegmentID++
-	added.id = s.lastSegmentID
-	s.segments = append(s.segments, added)
+func (c *Catalog) addSegment(added *segment) {
+	c.lastSegmentID++
+	added.id = c.lastSegmentID
+	c.segments = append(c.segments, added)
 }
 
 // getSegment returns nil for an unlinked segment, which has no copy that is indexed or awaits its tombstone.
-func (s *Store) getSegment(id segmentID) *segment {
-	index, isFound := slices.BinarySearchFunc(s.segments, id, func(g *segment, id segmentID) int { return cmp.Compare(g.id, id) })
+func (c *Catalog) getSegment(id segmentID) *segment {
+	index, isFound := slices.BinarySearchFunc(c.segments, id, func(g *segment, id segmentID) int { return cmp.Compare(g.id, id) })
 	if !isFound {
 		return nil
 	}
-	return s.segments[index]
+	return c.segments[index]
 }
 
 // addSegments adds, and returns, a segment for each of names that is one.
-func (s *Store) addSegments(names []string) []*segment {
+func (c *Catalog) addSegments(names []string) []*segment {
 	for _, name := range names {
 		if salt, kind, isSegment := parseSegmentName(name); isSegment {
-			s.addSegment(&segment{salt: salt, kind: kind, name: name})
+			c.addSegment(&segment{segmentFile: segmentFile{salt: salt, kind: kind, name: name}})
 		}
 	}
-	return s.segments
+	return c.segments
 }
 
 // setUnreadable replaces g.unreadable, which no rewrite moves. The caller holds the mutex.
@@ -161,11 +135,43 @@ func (g *segment) setUnreadable(gaps extentSet) {
 
 // hasUnsalvagedData reports whether g has restored entries, or lost data that no salvage has covered. The caller holds the mutex.
 func (g *segment) hasUnsalvagedData() bool {
-	return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 && !g.salvage.isComplete || g.salvage.isRestored
+	return g.hasLostData() && !g.isSalvaged || g.isRestored
 }
 
 // setCharge updates the quota account to the space that g now takes. The caller holds the mutex.
-func (s *Store) setCharge(g *segment, chargedBytes int64) {
-	s.account.Release(g.chargedBytes - chargedBytes)
+func (c *Catalog) setCharge(g *segment, chargedBytes int64) {
+	c.account.Release(g.chargedBytes - chargedBytes)
 	g.chargedBytes = chargedBytes
+}
+
+// getFooterBytes returns the space that dropping the footer of g frees. The caller holds the mutex.
+func (g *segment) getFooterBytes() int64 {
+	footer := extentSet{}.append(extent{uint32(vfs.RoundUp(int64(g.dataEnd))), uint32(g.computeFileBytes())})
+	return footer.subtract(g.punched).getLength()
+}
+
+// hasUrgentWaste reports whether a compaction of g frees a block, and 1/divisor of what it copies. It is false for a divisor of zero.
+func (g *segment) hasUrgentWaste(divisor int64) bool {
+	return divisor > 0 && g.dead.remainderBytes > max((int64(g.dataEnd)-g.dead.bytes)/divisor, vfs.BlockSize)+edgeBytes*g.pinnedCount
+}
+
+// getDeadShare returns the part of g that only a compaction can free.
+func (g *segment) getDeadShare() float64 { return float64(g.dead.remainderBytes) / float64(g.dataEnd) }
+
+// hasLostData reports whether g has a lost gap, before or after its dataEnd.
+func (g *segment) hasLostData() bool { return len(g.gaps.lost)+len(g.truncated.gaps.lost) > 0 }
+
+// isIntact reports whether every entry of g is verified, or has been removed.
+func (g *segment) isIntact() bool {
+	return g.damagedCount+g.unverifiedCount == 0 && len(g.unreadable) == 0 && !g.hasLostData()
+}
+
+// joinBounds returns the smallest range that contains the bounds of all segments.
+func joinBounds(segments []*segment) record.Range {
+	var union segment
+	for _, current := range segments {
+		union.includeKey(current.bounds.First)
+		union.includeKey(current.bounds.Last)
+	}
+	return union.bounds
 }

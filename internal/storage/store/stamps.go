@@ -1,6 +1,11 @@
 package store
 
-import "github.com/fenwick-commons/fenwick/internal/platform/vfs"
+import (
+	"slices"
+
+	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+)
 
 // A footer outlasts its entries, so it lists intact records only together with the log of its own time. A copy of a store can
 // combine files of different times. The log therefore has the stamp of each sealed segment as the store left it.
@@ -21,11 +26,11 @@ type stampUpdate struct {
 }
 
 // listStampUpdates returns the stamps that may be logged, and are not yet. The caller holds the mutex.
-func (s *Store) listStampUpdates() (updates []stampUpdate) {
-	if !s.areStampsChecked || s.isLossPending {
+func (c *Catalog) listStampUpdates() (updates []stampUpdate) {
+	if !c.areStampsChecked || c.isLossPending {
 		return nil
 	}
-	for _, g := range s.segments {
+	for _, g := range c.segments {
 		isExplained := g.unverifiedCount+g.damagedCount+g.pendingDeadBytes == 0 && len(g.unreadable)+len(g.unloggedGaps) == 0
 		if g.state == stateSealed && g.stamp != g.loggedStamp && isExplained {
 			updates = append(updates, stampUpdate{g, g.stamp})
@@ -35,14 +40,14 @@ func (s *Store) listStampUpdates() (updates []stampUpdate) {
 }
 
 // flushStamps logs the stamps that would otherwise wait for another write of the log. A failure only costs a verification.
-func (s *Store) flushStamps() {
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	s.mutex.RLock()
-	updates := s.listStampUpdates()
-	s.mutex.RUnlock()
-	if len(updates) > 0 && s.writeLogRecords(appendStampUpdates(nil, updates)) == nil {
-		s.setLoggedStamps(updates)
+func (c *Catalog) flushStamps() {
+	c.log.mutex.Lock()
+	defer c.log.mutex.Unlock()
+	c.mutex.RLock()
+	updates := c.listStampUpdates()
+	c.mutex.RUnlock()
+	if len(updates) > 0 && c.writeLogRecords(appendStampUpdates(nil, updates)) == nil {
+		c.setLoggedStamps(updates)
 	}
 }
 
@@ -54,6 +59,26 @@ func appendStampUpdates(buffer []byte, updates []stampUpdate) []byte {
 }
 
 // setLoggedStamps follows the fsync of updates. The caller holds the log's mutex.
-func (s *Store) setLoggedStamps(updates []stampUpdate) {
-	s.updateInBatches(len(updates), func(index int) { updates[index].owner.loggedStamp = updates[index].stamp })
+func (c *Catalog) setLoggedStamps(updates []stampUpdate) {
+	c.updateInBatches(len(updates), func(index int) { updates[index].owner.loggedStamp = updates[index].stamp })
+}
+
+// flagChangedSegments flags as unverified the copies in each segment whose stamp is not the logged one, and reports whether there is such a segment.
+// A store from before stampedVersion has no stamps, and is trusted unless it shows a loss.
+func (c *Catalog) flagChangedSegments(version int) bool {
+	isChanged := func(g *segment) bool { return g.stamp != g.loggedStamp && !g.isScanned }
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.areStampsChecked = true
+	if version < stampedVersion && len(c.losses) == 0 || !slices.ContainsFunc(c.segments, isChanged) {
+		return false
+	}
+	c.index.visitRange(record.FullRange, func(entry *indexEntry) bool {
+		if owner := c.getSegment(entry.segment); isChanged(owner) {
+			entry.setUnverified(true)
+			owner.unverifiedCount++
+		}
+		return true
+	})
+	return true
 }

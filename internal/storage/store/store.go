@@ -13,8 +13,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sync"
+	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
@@ -30,9 +31,7 @@ var (
 	ErrDamaged = errors.New("stored record is damaged")
 	// ErrFailed reports that a modification in the data directory failed, or that a file in use was lost.
 	// The store then only reads, until it is opened again.
-	ErrFailed = errors.New("store has failed")
-
-	errClosed = errors.New("store is closed")
+	ErrFailed = errStoreFailed
 )
 
 // Stats is a snapshot of a store's counters.
@@ -57,120 +56,113 @@ type Stats struct {
 	Failure error
 }
 
+// catalogMethods are the methods of a Store that [catalog.Catalog] implements and documents.
+type catalogMethods interface {
+	Has(key record.Key) bool
+	AppendEntries(destination []record.Entry, bounds record.Range, limit int) []record.Entry
+	CountRange(bounds record.Range) (count, bytes int64)
+	ListDamaged(limit int) []record.Key
+	FlushCatalog() error
+	FlushCatalogFor(keys record.Range) error
+	GetGeneration() uint64
+	ListLosses() []string
+	AcknowledgeLosses()
+}
+
+// recoveryMethods are the methods of a Store that [recovery.Recovery] implements and documents.
+type recoveryMethods interface {
+	ListMissingData() []string
+	ListUnverifiedKeys() record.RangeSet
+	HasUnreadableData() bool
+	IsRecoveringData() bool
+	HasRestoredData() bool
+	CheckRestoredData() error
+}
+
+// compactorMethods are the methods of a Store that [compaction.Compactor] implements and documents.
+type compactorMethods interface {
+	SetRanges(retained record.RangeSet)
+	SetFutureRanges(getRetained func() record.RangeSet)
+	ReserveRemoval(keys []record.Key, computeLogBytes func(keyCount int) int64) (*RemovalSpace, error)
+	Remove(keys []record.Key) *Removal
+	DeferHoles(delay time.Duration)
+	ResumeHoles()
+	EndRemovals()
+	CheckReclamation() error
+}
+
 // Store is a crash-safe set of records. It is safe for concurrent use.
 type Store struct {
-	runtime sched.Runtime
-	account *quota.Account
-	options Options
-	disk    *disk
-	files   *fileCache
-	lanes   [laneCount]lane
-	log     tombstoneLog
-	ends    endLog
-	// epochs is constant after Open.
-	epochs   []logEpochID
-	throttle atomic.Pointer[func(bytes int, isCompaction bool)]
+	catalogMethods
+	recoveryMethods
+	compactorMethods
+
+	runtime   sched.Runtime
+	account   *quota.Account
+	options   Options
+	disk      *disk
+	files     *fileCache
+	catalog   *Catalog
+	recovery  *Recovery
+	compactor *Compactor
+	signals   Signals
+	tasks     *sched.TaskGroup
+
+	lanes [laneCount]lane
+	// uploads tracks the writes of clients, and smallUploads those in the lanes of small records.
+	uploads, smallUploads             uploadTracker
+	pendingWriteBytes, batchReadBytes atomic.Int64
+
 	// streamMutex is held while a large batch starts the reads of a buffer. directSlots has a permit for each of directQueueDepth.
-	directSlots                            *sched.Semaphore
-	streamMutex                            sched.Mutex
-	pendingRewriteBytes, pendingWriteBytes atomic.Int64
-	batchReadBytes                         atomic.Int64
+	directSlots     *sched.Semaphore
+	streamMutex     sched.Mutex
+	streamResumedAt sched.Instant // streamMutex protects it.
 	// directReadTime is the time.Duration of the latest direct read of a large batch.
 	directReadTime atomic.Int64
-	// uploads tracks the writes of clients, and smallUploads those in the lanes of small records.
-	uploads, smallUploads uploadTracker
-	streamResumedAt       sched.Instant // streamMutex protects it.
-	// hasServedRequest is set by each read and upload of a client, and cleared by the rewriter.
-	hasServedRequest atomic.Bool
-
-	// admissionMutex is held during ReserveRemoval. reservedRemovalBytes sums every RemovalSpace, and confirmedRemovalBytes the confirmed ones.
-	admissionMutex                              sched.Mutex
-	reservedRemovalBytes, confirmedRemovalBytes atomic.Int64
-	// isSpaceRequested is set by a removal that lacks space, and cleared by the rewriter.
-	isSpaceRequested atomic.Bool
-	// isSpaceShort reports that the latest removal did not fit outside the reserve.
-	isSpaceShort atomic.Bool
-
-	// holeMutex is held from a hole until its segment has the new stamp.
-	holeMutex sched.Mutex
-
-	isClosed, isStopping, areReadErrorsPermanent atomic.Bool
-	// missingData is constant after Open.
-	missingData []string
-	// hasUnknownSegment reports that the latest CheckRestoredData listed a segment file that is not in segments.
-	hasUnknownSegment                                                      atomic.Bool
-	tasks                                                                  *sched.TaskGroup
-	reclaimSignal, rewriteSignal, catalogSignal, reloadSignal, closeSignal sched.Signal
-
-	mutex         sync.RWMutex // protects the fields below and the mutable fields of every segment
-	index         index
-	damagedKeys   map[record.Key]struct{}
-	segments      []*segment // ascending by id
-	lastSegmentID segmentID
-	// unverifiedKeys is at most one range. It is valid, and stamps may be logged, once areStampsChecked.
-	unverifiedKeys   record.RangeSet
-	areStampsChecked bool
-	// queuedTombstones are not yet durable.
-	queuedTombstones []location
-	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
-	unlinkedBytes    int64
-	unfinishedOutput unfinishedOutput
-	movedCopies      []movedCopy // ascending by key
-	// losses is constant after Open. isLossPending is set until they are acknowledged, and isCheckpointDue until the log is rewritten after that.
-	losses                         []string
-	isLossPending, isCheckpointDue bool
-	// generation is written with the log's mutex held.
-	generation atomic.Uint64
-	// openID is the ID in the generations that this Store writes, and ancestors has those of earlier Opens. Both are constant after Open.
-	openID    uint32
-	ancestors []uint64
-	// removalsEndedAt is the latest call of EndRemovals.
-	removalsEndedAt sched.Instant
-	footerDrops     footerDropLimit
-	// holesDueAt, unless zero, is the end of DeferHoles.
-	holesDueAt sched.Instant
-	activity   activity
-	ranges     keyRanges
-	// getOutgoingKeys returns the keys that are surplus or about to be. It is nil before SetFutureRanges.
-	getOutgoingKeys func() record.RangeSet
-	// layoutVersion changes whenever a rewrite adds a segment or the reclaimer frees space.
-	layoutVersion uint64
-	// rewriteCreditBytes is what sorting and merging have left of their write budget.
-	rewriteCreditBytes int64
-	compactedBytes     int64
-	footerCacheBytes   int64
-	// leftovers has the charge of each temporary file whose unlink has failed, by final name.
-	leftovers           map[string]int64
-	isPunchUnsupported  bool
-	isCompactionBlocked bool
-	reclaimFailures     [reclaimStepCount]failureStreak
 }
 
 func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) *Store {
-	monitor := diskhealth.Wrap(runtime, fs)
 	s := &Store{
 		runtime: runtime, account: account, options: options,
-		disk:           &disk{runtime: runtime, fs: monitor, account: account},
-		files:          &fileCache{fs: monitor, capacity: options.MaxOpenFiles},
-		log:            tombstoneLog{mutex: sched.NewMutex(runtime)},
-		ends:           endLog{mutex: sched.NewMutex(runtime)},
-		streamMutex:    sched.NewMutex(runtime),
-		admissionMutex: sched.NewMutex(runtime),
-		holeMutex:      sched.NewMutex(runtime),
-		directSlots:    sched.NewSemaphore(runtime, directQueueDepth),
-		tasks:          sched.NewTaskGroup(runtime, 5),
-		reclaimSignal:  runtime.NewSignal(), rewriteSignal: runtime.NewSignal(), catalogSignal: runtime.NewSignal(),
-		reloadSignal: runtime.NewSignal(), closeSignal: runtime.NewSignal(),
-		damagedKeys: map[record.Key]struct{}{}, leftovers: map[string]int64{},
+		signals:     Signals{Reclaim: runtime.NewSignal(), Rewrite: runtime.NewSignal(), Catalog: runtime.NewSignal()},
+		tasks:       sched.NewTaskGroup(runtime, 5),
+		streamMutex: sched.NewMutex(runtime), directSlots: sched.NewSemaphore(runtime, directQueueDepth),
 	}
+	s.disk = newDisk(runtime, fs, account, s.signals.Reclaim)
+	s.files = newFileCache(s.disk, options.MaxOpenFiles)
+	s.catalog = newCatalog(runtime, s.disk, account, s.signals, catalogOptions{SyncEnds: *options.SyncEnds, MinGeneration: options.MinGeneration})
+	s.recovery = newRecovery(runtime, s.disk, account, s.files, s.catalog, s.readRecords, options.SegmentBytes)
+	s.compactor = newCompactor(runtime, s.disk, account, s.files, s.catalog, s.recovery,
+		scheduling{ReadRecords: s.readRecords, YieldToUploads: s.yieldToUploads}, s.signals,
+		compactionOptions{ArrivalOrder: options.ArrivalOrder, SegmentBytes: options.SegmentBytes})
+	s.catalogMethods, s.recoveryMethods, s.compactorMethods = s.catalog, s.recovery, s.compactor
 	for id := range s.lanes {
 		s.lanes[id].store, s.lanes[id].id, s.lanes[id].kind = s, laneID(id), kindArrival
 	}
-	s.lanes[laneBulk].kind, s.isPunchUnsupported = kindBulk, !fs.CanPunchHoles()
-	if !s.isPunchUnsupported { // A filesystem that keeps the blocks of a hole also keeps those of overwritten zeros.
+	s.lanes[laneBulk].kind = kindBulk
+	if fs.CanPunchHoles() { // A filesystem that keeps the blocks of a hole also keeps those of overwritten zeros.
 		s.lanes[laneClientSmall].prefillBytes = options.getPrefillBytes()
 	}
 	return s
+}
+
+const maxRecoveryAttemptCount = 4
+
+// recoverStore starts again if another program changes a file during the recovery. If that file was open, the
+// failure is sticky as at any other time, so the next attempt only reads and returns a failed store.
+func recoverStore(runtime sched.Runtime, filesystem vfs.FS, account *quota.Account, options Options) (*Store, error) {
+	monitor := diskhealth.Wrap(runtime, filesystem)
+	for attemptCount := 1; ; attemptCount++ {
+		s := newStore(runtime, monitor, account, options)
+		err := s.recovery.recoverDirectory()
+		if err == nil {
+			return s, nil
+		}
+		err = errors.Join(err, s.closeFiles())
+		if isFileChanged := errors.Is(err, diskhealth.ErrFileChanged) || errors.Is(err, os.ErrNotExist); !isFileChanged || attemptCount == maxRecoveryAttemptCount {
+			return nil, err
+		}
+	}
 }
 
 // Open recovers or creates the store in the directory "store" of fs, and starts its background tasks.
@@ -184,15 +176,13 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", quota.WrapNoSpace(err))
 	}
-	s.layoutVersion, s.rewriteCreditBytes = 1, s.computeBacklogCredit()
-	s.activity.recordTransfer(runtime.Now()) // A node that returns is about to be challenged.
-	s.missingData = s.findMissingData()
-	s.tasks.Go(s.runReclaimer)
-	s.tasks.Go(s.runRewriter)
-	s.tasks.Go(s.runCataloger)
-	s.tasks.Go(s.runReloader)
-	if len(s.ListUnverifiedKeys()) > 0 {
-		s.tasks.Go(s.runVerifier)
+	s.compactor.prepare()
+	s.tasks.Go(s.compactor.runReclaimer)
+	s.tasks.Go(s.compactor.runRewriter)
+	s.tasks.Go(s.catalog.runCataloger)
+	s.tasks.Go(s.recovery.runReloader)
+	if len(s.recovery.ListUnverifiedKeys()) > 0 {
+		s.tasks.Go(s.recovery.runVerifier)
 	}
 	return s, nil
 }
@@ -200,37 +190,28 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 // Close stops the background tasks and writes the footers of the open segments, which shortens the next Open.
 // A store that is never closed loses nothing.
 func (s *Store) Close() error {
-	if s.isClosed.Swap(true) {
+	if s.disk.markClosed() {
 		return nil
 	}
-	s.notifyTasks()
-	s.catalogSignal.Notify()
-	s.reloadSignal.Notify()
-	s.closeSignal.Notify()
+	s.signals.notifyCompactor()
+	s.recovery.wakeReloader()
+	s.catalog.wakeCataloger()
 	s.tasks.Wait()
 	for id := range s.lanes {
 		s.lanes[id].seal()
 	}
-	s.flushStamps()
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	_ = s.appendToLog() // The next Open catalogs whatever it finds.
-	return s.closeFiles()
-}
-
-func (s *Store) closeFiles() (err error) {
 	s.files.closeAll()
-	for _, file := range []vfs.File{s.log.file, s.ends.file} {
-		if file != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
-	return err
+	return s.catalog.close()
 }
 
-func (s *Store) notifyTasks() {
-	s.reclaimSignal.Notify()
-	s.rewriteSignal.Notify()
+func (s *Store) closeFiles() error {
+	s.files.closeAll()
+	return s.catalog.closeLogFiles()
+}
+
+// SetThrottle installs a function that background rewrites call before each chunk of I/O. It may block.
+func (s *Store) SetThrottle(throttle func(bytes int, isCompaction bool)) {
+	s.disk.SetThrottle(throttle)
 }
 
 // GetFailure returns Stats.Failure in constant time. It never blocks.
@@ -240,36 +221,32 @@ func (s *Store) GetFailure() error {
 
 // GetStats returns the current counters, in time linear in the number of segments. It never blocks.
 func (s *Store) GetStats() Stats {
-	stats := Stats{WrittenBytes: s.disk.writtenBytes.Load(), ReadBytes: s.disk.readBytes.Load(), BatchReadBytes: s.batchReadBytes.Load(), Failure: s.GetFailure()}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.index.count, s.index.bytes, int64(len(s.damagedKeys))
-	stats.UnreclaimedBytes = s.unlinkedBytes + s.unfinishedOutput.removedBytes + s.getObsoleteLogBytes()
-	if s.isLossPending {
-		stats.DamagedCount += int64(len(s.losses))
-	}
-	for _, current := range s.segments {
-		if stats.UnreclaimedBytes += s.getUnreclaimedBytes(current); current.isFooterDropDue {
-			stats.UnreclaimedBytes += current.getFooterBytes()
-		}
-	}
-	for _, chargedBytes := range s.leftovers {
-		stats.UnreclaimedBytes += chargedBytes
-	}
-	stats.PendingRewriteBytes, stats.PendingWriteBytes, stats.CompactedBytes = s.pendingRewriteBytes.Load(), s.pendingWriteBytes.Load(), s.compactedBytes
-	if stats.PendingRewriteBytes == 0 { // Otherwise the rewrites have made the cache obsolete.
-		stats.UnreclaimedBytes += s.getObsoleteFooterBytes()
-	}
+	stats := Stats{BatchReadBytes: s.batchReadBytes.Load(), Failure: s.GetFailure()}
+	stats.WrittenBytes, stats.ReadBytes = s.disk.getByteCounts()
+	s.catalog.mutex.RLock()
+	defer s.catalog.mutex.RUnlock()
+	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.catalog.getIndex().getCount(), s.catalog.getIndex().getBytes(), s.catalog.countDamaged()
+	progress := s.compactor.getProgress()
+	stats.UnreclaimedBytes, stats.PendingRewriteBytes, stats.CompactedBytes = progress.UnreclaimedBytes, progress.PendingRewriteBytes, progress.CompactedBytes
+	stats.PendingWriteBytes = s.pendingWriteBytes.Load()
 	return stats
 }
 
+// BeginStop ends, for good, the work that would delay an exit: every Put that has not begun to write fails,
+// and no further rewrite or hole starts. Removals can still be committed. It never blocks.
+func (s *Store) BeginStop() { s.disk.beginStop() }
+
 // FinishStop must follow BeginStop. It is FlushCatalog, and also logs the final stamps, so that the next Open verifies no segment.
 func (s *Store) FinishStop() error {
-	s.holeMutex.Lock()
-	defer s.holeMutex.Unlock()
-	if err := s.FlushCatalog(); err != nil {
-		return err
-	}
-	s.flushStamps()
-	return s.checkWritable()
+	return s.compactor.runBetweenHoles(func() error {
+		if err := s.catalog.FlushCatalog(); err != nil {
+			return err
+		}
+		s.catalog.flushStamps()
+		return s.disk.checkWritable()
+	})
 }
+
+// SyncDirectory makes the unlinks of reclaimed segments durable. Open repeats any that a power loss undoes,
+// so only a caller that will never open the store again needs it.
+func (s *Store) SyncDirectory() error { return s.disk.syncDirectory() }

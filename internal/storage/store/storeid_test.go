@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,10 +40,12 @@ func TestBackupOfAReplacedStoreIsALoss(t *testing.T) {
 // removeGenerations leaves the log as version 2 would have written it.
 func (f *fixture) removeGenerations() {
 	f.modifyFile(tombstoneLogName, func(file vfs.File) error {
-		log := parseLog(f.readFile(tombstoneLogName), nil)
-		encoded := appendLogRecord(nil, logComplete, 0, 0, 0)
-		for salt, entry := range log.catalog {
-			encoded = appendCatalogEntry(encoded, salt, entry)
+		const segmentRecordKind, completeRecordKind = 1, 2
+		var encoded []byte
+		for logged := range slices.Chunk(f.readFile(tombstoneLogName), tombstoneSize) {
+			if owner := salt(byteOrder.Uint64(logged[8:])); owner.hasValidChecksum(logged, segmentRecordKind) || owner.hasValidChecksum(logged, completeRecordKind) {
+				encoded = append(encoded, logged...)
+			}
 		}
 		f.check(file.Truncate(0))
 		_, err := file.WriteAt(encoded, 0)

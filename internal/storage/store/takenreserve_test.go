@@ -82,7 +82,7 @@ func TestRequestForFooterDropsLeavesSomeForTheNext(t *testing.T) {
 		f.putEach(makeEqualRecords(1, 200, 200_000))
 		f.restart()
 		initialCount := f.countFooters()
-		f.requestFooterDrops()
+		f.compactor.requestFooterDrops()
 		if f.sleep(time.Second); f.countFooters() != initialCount/2 || initialCount < 2 {
 			t.Errorf("%d of %d footers remain, expected half", f.countFooters(), initialCount)
 		}

@@ -7,10 +7,17 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
+)
+
+var errClosed = errors.New("store is closed")
+
 // runTask calls pass, which returns how long it can wait, on every notification until the store closes or fails.
-func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error)) {
+func (d *disk) runTask(signal sched.Signal, pass func() (time.Duration, error)) {
 	backoff := sched.Backoff{First: minRetryDelay, Max: maxRetryDelay}
-	for s.checkWritable() == nil {
+	for d.checkWritable() == nil {
 		timeout, err := pass()
 		if err != nil {
 			timeout = min(timeout, backoff.NextDelay())
@@ -22,26 +29,38 @@ func (s *Store) runTask(signal sched.Signal, pass func() (time.Duration, error))
 }
 
 // checkWritable returns an error if the store has failed or is closed.
-func (s *Store) checkWritable() error {
-	if s.isClosed.Load() {
+func (d *disk) checkWritable() error {
+	if d.isClosed.Load() {
 		return errClosed
 	}
-	return s.disk.getFailure()
+	return d.getFailure()
 }
 
 // SetThrottle installs a function that background rewrites call before each chunk of I/O. It may block.
-func (s *Store) SetThrottle(throttle func(bytes int, isCompaction bool)) { s.throttle.Store(&throttle) }
+func (d *disk) SetThrottle(throttle func(bytes int, isCompaction bool)) { d.throttle.Store(&throttle) }
 
 var errStopping = errors.New("store is stopping")
 
-// BeginStop ends, for good, the work that would delay an exit: every Put that has not begun to write fails,
-// and no further rewrite or hole starts. Removals can still be committed. It never blocks.
-func (s *Store) BeginStop() { s.isStopping.Store(true) }
+// beginStop makes checkRunning fail from now on.
+func (d *disk) beginStop() { d.hasBegunStop.Store(true) }
 
 // checkRunning is checkWritable, and also returns an error after BeginStop.
-func (s *Store) checkRunning() error {
-	if err := s.checkWritable(); err != nil || !s.isStopping.Load() {
+func (d *disk) checkRunning() error {
+	if err := d.checkWritable(); err != nil || !d.hasBegunStop.Load() {
 		return err
 	}
 	return errStopping
+}
+
+// isStopping reports whether BeginStop has been called.
+func (d *disk) isStopping() bool { return d.hasBegunStop.Load() }
+
+// markClosed makes checkWritable fail from now on, and reports whether it was called before.
+func (d *disk) markClosed() (wasClosed bool) { return d.isClosed.Swap(true) }
+
+// awaitThrottle passes a chunk of background I/O to the function of SetThrottle, if there is one.
+func (d *disk) awaitThrottle(byteCount int64, isCompaction bool) {
+	if throttle := d.throttle.Load(); throttle != nil {
+		(*throttle)(int(byteCount), isCompaction)
+	}
 }

@@ -11,68 +11,78 @@ import (
 
 // replaceFile durably replaces name by the sizeBytes that write puts into an empty file, and returns that file open.
 // After an error that is not sticky, name is unchanged. The caller charges the new file to the quota.
-func (s *Store) replaceFile(priority quota.Priority, name string, sizeBytes int64, write func(vfs.File) error) (vfs.File, error) {
-	s.mutex.RLock()
-	_, isLeftover := s.leftovers[name]
-	s.mutex.RUnlock()
+func (d *disk) replaceFile(priority quota.Priority, name string, sizeBytes int64, write func(vfs.File) error) (vfs.File, error) {
+	d.mutex.Lock()
+	_, isLeftover := d.leftovers[name]
+	d.mutex.Unlock()
 	if isLeftover { // The reclaimer could unlink the new file.
 		return nil, errors.New("the previous temporary file of " + name + " is not yet removed")
 	}
 	sizeBytes = vfs.RoundUp(sizeBytes)
-	if err := s.account.Reserve(priority, sizeBytes); err != nil {
+	if err := d.account.Reserve(priority, sizeBytes); err != nil {
 		return nil, err
 	}
-	file, err := s.disk.create(name + temporarySuffix)
+	file, err := d.create(name + temporarySuffix)
 	if err != nil {
-		s.account.Release(sizeBytes)
+		d.account.Release(sizeBytes)
 		return nil, err
 	}
 	if err = write(file); err == nil {
-		err = s.disk.sync(file)
+		err = d.sync(file)
 	}
 	if err == nil {
-		err = s.disk.publish(name)
+		err = d.publish(name)
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close(), s.discardTemporary(name, sizeBytes))
+		return nil, errors.Join(err, file.Close(), d.discardTemporary(name, sizeBytes))
 	}
-	s.account.Release(sizeBytes)
+	d.account.Release(sizeBytes)
 	return file, nil
 }
 
 // discardTemporary unlinks the temporary file of name and credits chargedBytes. After an error the reclaimer does both.
-func (s *Store) discardTemporary(name string, chargedBytes int64) error {
-	err := s.disk.remove(name + temporarySuffix)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (d *disk) discardTemporary(name string, chargedBytes int64) error {
+	err := d.remove(name + temporarySuffix)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if err == nil {
-		delete(s.leftovers, name)
-		s.account.Release(chargedBytes)
-	} else if _, isKnown := s.leftovers[name]; !isKnown {
-		s.leftovers[name] = chargedBytes
-		s.reclaimSignal.Notify()
+		delete(d.leftovers, name)
+		d.account.Release(chargedBytes)
+	} else if _, isKnown := d.leftovers[name]; !isKnown {
+		d.leftovers[name] = chargedBytes
+		d.leftoverSignal.Notify()
 	}
 	return err
 }
 
-func (s *Store) removeLeftovers() (err error) {
-	s.mutex.RLock()
-	leftovers := maps.Clone(s.leftovers)
-	s.mutex.RUnlock()
+func (d *disk) removeLeftovers() (err error) {
+	d.mutex.Lock()
+	leftovers := maps.Clone(d.leftovers)
+	d.mutex.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(leftovers)) {
-		err = errors.Join(err, s.discardTemporary(name, leftovers[name]))
+		err = errors.Join(err, d.discardTemporary(name, leftovers[name]))
 	}
 	return err
 }
 
-func (s *Store) removeLeftover(name string) error {
-	info, err := vfs.RetryLookup(s.disk.fs.Stat, name)
+func (d *disk) removeLeftover(name string) error {
+	info, err := vfs.RetryLookup(d.fs.Stat, name)
 	if isFileFault(err) {
 		return nil // An unlink would fail too, and with it the disk.
 	}
-	if err := errors.Join(err, s.disk.remove(name)); err != nil {
+	if err := errors.Join(err, d.remove(name)); err != nil {
 		return err
 	}
-	s.account.Release(info.AllocatedBytes)
+	d.account.Release(info.AllocatedBytes)
 	return nil
+}
+
+// getLeftoverBytes returns the space of the temporary files whose unlink has failed.
+func (d *disk) getLeftoverBytes() (leftoverBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, chargedBytes := range d.leftovers {
+		leftoverBytes += chargedBytes
+	}
+	return leftoverBytes
 }

@@ -42,7 +42,7 @@ func TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters(t *testing.T) {
 
 // countFooters returns the number of segments that have a footer.
 func (f *fixture) countFooters() (count int) {
-	for _, current := range f.segments {
+	for _, current := range f.catalog.segments {
 		count += min(len(current.footerSpans), 1)
 	}
 	return count
@@ -59,7 +59,7 @@ func TestDroppedFootersReturnOnlyWithSpace(t *testing.T) {
 		f.sleep(settleTime)
 		initialCount := f.countFooters()
 		dropFooters := func() (remainingCount int) {
-			f.requestFooterDrops()
+			f.compactor.requestFooterDrops()
 			f.sleep(time.Second)
 			return f.countFooters()
 		}
@@ -88,9 +88,9 @@ func TestOpenSegmentIsNotCompactedEarly(t *testing.T) {
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 10_000, 100))
 		f.remove(records[:len(records)/50])
-		_, owner := f.findCopy(records[len(records)-1].Key)
-		if f.requestEarlyCompaction(f.account.MeasureSpare()); owner.state != stateAppending || owner.urgentWasteDivisor != 0 {
-			t.Errorf("the segment has state %v and urgentWasteDivisor %d, expected stateAppending and 0", owner.state, owner.urgentWasteDivisor)
+		_, owner := f.catalog.findCopy(records[len(records)-1].Key)
+		if selected := f.compactor.requestEarlyCompaction(f.account.MeasureSpare()); owner.state != stateAppending || selected == owner {
+			t.Errorf("the segment has state %v and is selected: %t, expected stateAppending and false", owner.state, selected == owner)
 		}
 	})
 }

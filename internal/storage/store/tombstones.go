@@ -15,114 +15,114 @@ const minCheckpointBytes = 32 << 10
 
 // tombstoneLog is the file that lists all segments and their dead extents, so that a removal costs one fsync.
 type tombstoneLog struct {
-	mutex sched.Mutex // protects the other fields; taken before Store.mutex
+	mutex sched.Mutex // protects the other fields; taken before Catalog.Mutex
 	file  vfs.File
-	// size is a multiple of tombstoneSize. Writing it also takes Store.mutex, so either mutex suffices to read it.
+	// size is a multiple of tombstoneSize. Writing it also takes Catalog.Mutex, so either mutex suffices to read it.
 	size         int64
 	chargedBytes int64
 }
 
 // setLogSize records the size of the log. Its space is charged whatever the quota, since writing it frees more.
-func (s *Store) setLogSize(size int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (c *Catalog) setLogSize(size int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	chargedBytes := 2 * vfs.RoundUp(size) // with the mirror
-	s.account.Release(s.log.chargedBytes - chargedBytes)
-	s.log.size, s.log.chargedBytes = size, chargedBytes
+	c.account.Release(c.log.chargedBytes - chargedBytes)
+	c.log.size, c.log.chargedBytes = size, chargedBytes
 }
 
 // flushTombstones returns once every tombstone queued before the call is durable.
-func (s *Store) flushTombstones() error {
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	return s.writeQueuedTombstones()
+func (c *Catalog) flushTombstones() error {
+	c.log.mutex.Lock()
+	defer c.log.mutex.Unlock()
+	return c.writeQueuedTombstones()
 }
 
 // writeQueuedTombstones is flushTombstones for a caller that holds the log's mutex.
-func (s *Store) writeQueuedTombstones() error {
-	s.mutex.RLock()
-	isEmpty := len(s.queuedTombstones) == 0
-	s.mutex.RUnlock()
-	if err := s.checkWritable(); err != nil || isEmpty {
+func (c *Catalog) writeQueuedTombstones() error {
+	c.mutex.RLock()
+	isEmpty := len(c.queuedTombstones) == 0
+	c.mutex.RUnlock()
+	if err := c.disk.checkWritable(); err != nil || isEmpty {
 		return err
 	}
-	return s.appendToLog()
+	return c.appendToLog()
 }
 
 // appendToLog writes the queued tombstones and the changes of the catalog with one fsync. The caller holds the log's mutex.
-func (s *Store) appendToLog() error {
-	s.mutex.Lock()
-	queued, updates, generation := s.queuedTombstones, s.listCatalogUpdates(), s.GetGeneration()
+func (c *Catalog) appendToLog() error {
+	c.mutex.Lock()
+	queued, updates, generation := c.queuedTombstones, c.listCatalogUpdates(), c.GetGeneration()
 	// Every backup from before an upgrade has generation zero, so a store with records must not keep that.
-	if len(updates) > 0 || generation == 0 && len(s.segments) > 0 {
-		generation = s.getNextGeneration()
+	if len(updates) > 0 || generation == 0 && len(c.segments) > 0 {
+		generation = c.getNextGeneration()
 	}
-	s.queuedTombstones = nil
-	stamps := s.listStampUpdates()
-	s.mutex.Unlock()
+	c.queuedTombstones = nil
+	stamps := c.listStampUpdates()
+	c.mutex.Unlock()
 	isGenerationOnly := len(queued)+len(updates) == 0
-	if isGenerationOnly && generation == s.GetGeneration() {
+	if isGenerationOnly && generation == c.GetGeneration() {
 		return nil
 	}
-	changes := s.groupBySegment(queued)
+	changes := c.groupBySegment(queued)
 	encoded := appendStampUpdates(nil, stamps)
 	for _, change := range changes {
 		encoded = appendExtents(encoded, logTombstone, change.owner.salt, change.extents)
 	}
-	if generation != s.GetGeneration() {
+	if generation != c.GetGeneration() {
 		encoded = appendGeneration(encoded, generation)
 	}
 	for _, update := range updates {
 		encoded = appendGaps(encoded, update.owner.salt, update.owner.gaps.restrictTo(update.owner.unloggedGaps))
 		encoded = appendCatalogEntry(encoded, update.owner.salt, update.entry)
 	}
-	if err := s.writeLogRecords(encoded); isGenerationOnly && errors.Is(err, quota.ErrFull) {
+	if err := c.writeLogRecords(encoded); isGenerationOnly && errors.Is(err, quota.ErrFull) {
 		return nil // The catalog is current, and a full filesystem must not keep the node from completing a range.
 	} else if err != nil {
-		s.mutex.Lock()
-		s.queuedTombstones = append(s.queuedTombstones, queued...)
-		s.mutex.Unlock()
+		c.mutex.Lock()
+		c.queuedTombstones = append(c.queuedTombstones, queued...)
+		c.mutex.Unlock()
 		return err
 	}
-	s.generation.Store(generation)
-	s.setLoggedStamps(stamps)
-	s.updateInBatches(len(updates), func(index int) {
+	c.generation.Store(generation)
+	c.setLoggedStamps(stamps)
+	c.updateInBatches(len(updates), func(index int) {
 		updates[index].owner.cataloged, updates[index].owner.unloggedGaps = updates[index].entry, nil
 	})
 	for _, change := range changes {
-		s.addDeadExtents(change.owner, change.extents)
+		c.addDeadExtents(change.owner, change.extents)
 	}
-	s.notifyTasks()
+	c.signals.notifyCompactor()
 	return nil
 }
 
 // writeLogRecords durably appends encoded. The caller holds the log's mutex.
-func (s *Store) writeLogRecords(encoded []byte) error {
-	err := s.account.RetryToReclaim(func() error { return s.disk.write(s.log.file, encoded, s.log.size) })
+func (c *Catalog) writeLogRecords(encoded []byte) error {
+	err := c.account.RetryToReclaim(func() error { return c.disk.write(c.log.file, encoded, c.log.size) })
 	if err == nil {
-		err = s.disk.sync(s.log.file)
+		err = c.disk.sync(c.log.file)
 	}
 	if err == nil {
-		s.writeMirror(encoded, s.log.size)
-		s.setLogSize(s.log.size + int64(len(encoded)))
-		s.mutex.RLock()
-		isCheckpointDue := s.getObsoleteLogBytes() > 0
-		s.mutex.RUnlock()
+		c.writeMirror(encoded, c.log.size)
+		c.setLogSize(c.log.size + int64(len(encoded)))
+		c.mutex.RLock()
+		isCheckpointDue := c.getObsoleteLogBytes() > 0
+		c.mutex.RUnlock()
 		if isCheckpointDue { // Stamps and catalog entries supersede earlier ones, without a removal that would wake the reclaimer.
-			s.reclaimSignal.Notify()
+			c.signals.Reclaim.Notify()
 		}
 	}
 	return err
 }
 
 // addDeadExtents recomputes the dead space of owner, with extents that were pending. The caller holds the log's mutex.
-func (s *Store) addDeadExtents(owner *segment, extents extentSet) {
-	s.mutex.RLock()
+func (c *Catalog) addDeadExtents(owner *segment, extents extentSet) {
+	c.mutex.RLock()
 	dataEnd, footerSpans, isAppending := owner.dataEnd, owner.footerSpans, owner.state == stateAppending
-	s.mutex.RUnlock()
+	c.mutex.RUnlock()
 	dead := computeDeadSpace(owner.dead.extents.add(extents...), dataEnd, footerSpans, isAppending)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	owner.dead = dead
 	owner.pendingDeadBytes -= extents.getLength()
 }
@@ -133,13 +133,13 @@ type segmentExtents struct {
 }
 
 // groupBySegment sorts copies and coalesces the adjacent ones.
-func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
+func (c *Catalog) groupBySegment(copies []location) (groups []segmentExtents) {
 	slices.SortFunc(copies, func(a, b location) int { return cmp.Compare(a.getDiskOrder(), b.getDiskOrder()) })
 	for index, current := range copies {
 		if index == 0 || current.segment != copies[index-1].segment {
-			s.mutex.RLock()
-			groups = append(groups, segmentExtents{owner: s.getSegment(current.segment)})
-			s.mutex.RUnlock()
+			c.mutex.RLock()
+			groups = append(groups, segmentExtents{owner: c.getSegment(current.segment)})
+			c.mutex.RUnlock()
 		}
 		group := &groups[len(groups)-1]
 		group.extents = group.extents.append(current.getExtent())
@@ -148,45 +148,45 @@ func (s *Store) groupBySegment(copies []location) (groups []segmentExtents) {
 }
 
 // getObsoleteLogBytes returns what a checkpoint would free, or 0 if that is too little. The caller holds the mutex.
-func (s *Store) getObsoleteLogBytes() int64 {
+func (c *Catalog) getObsoleteLogBytes() int64 {
 	var neededBytes int64
-	for _, current := range s.segments {
+	for _, current := range c.segments {
 		neededBytes += tombstoneSize * int64(2+len(current.dead.extents)+2*(len(current.gaps.torn)+len(current.gaps.lost)))
 		neededBytes += tombstoneSize * int64(len(current.truncated.tombstones)+len(current.truncated.gaps.torn)+len(current.truncated.gaps.lost))
 	}
 	minBytes := neededBytes + minCheckpointBytes
-	if s.isSpaceShort.Load() { // The tombstones of small records take half of what their compaction has freed.
+	if c.isSpaceShort.Load() { // The tombstones of small records take half of what their compaction has freed.
 		minBytes = neededBytes/16 + minCheckpointBytes
 	}
-	if s.log.size-neededBytes < minBytes {
+	if c.log.size-neededBytes < minBytes {
 		return 0
 	}
-	return s.log.size - neededBytes
+	return c.log.size - neededBytes
 }
 
 // checkpointLog rewrites the log if over half of it is obsolete, or if it lists a loss that has been acknowledged.
-func (s *Store) checkpointLog() error {
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	s.mutex.RLock()
-	isDue := s.isCheckpointDue || s.getObsoleteLogBytes() > 0
-	s.mutex.RUnlock()
+func (c *Catalog) checkpointLog() error {
+	c.log.mutex.Lock()
+	defer c.log.mutex.Unlock()
+	c.mutex.RLock()
+	isDue := c.isCheckpointDue || c.getObsoleteLogBytes() > 0
+	c.mutex.RUnlock()
 	if !isDue {
 		return nil
 	}
-	return s.account.RetryToReclaim(s.rewriteLog)
+	return c.account.RetryToReclaim(c.rewriteLog)
 }
 
 // rewriteLog replaces the log by the entries, tombstones and gaps of the existing segments. The caller holds the log's mutex.
-func (s *Store) rewriteLog() error {
-	s.mutex.RLock()
-	entries, isComplete, generation := make([]catalogUpdate, len(s.segments)), !s.isLossPending, s.getNextGeneration()
-	for index, current := range s.segments {
+func (c *Catalog) rewriteLog() error {
+	c.mutex.RLock()
+	entries, isComplete, generation := make([]catalogUpdate, len(c.segments)), !c.isLossPending, c.getNextGeneration()
+	for index, current := range c.segments {
 		entries[index] = catalogUpdate{current, current.cataloged}
 	}
-	s.mutex.RUnlock()
-	encoded := appendEpochs(appendGeneration(nil, generation), s.epochs...)
-	for _, ancestor := range s.ancestors {
+	c.mutex.RUnlock()
+	encoded := appendEpochs(appendGeneration(nil, generation), c.epochs...)
+	for _, ancestor := range c.ancestors {
 		encoded = appendGeneration(encoded, ancestor)
 	}
 	for _, listed := range entries {
@@ -199,27 +199,39 @@ func (s *Store) rewriteLog() error {
 		encoded = appendLogRecord(encoded, logComplete, 0, 0, 0)
 	}
 	neededBytes := int64(len(encoded))
-	if err := s.removeMirror(); err != nil {
+	if err := c.removeMirror(); err != nil {
 		return err
 	}
-	if err := s.disk.syncDirectory(); err != nil { // The unlinks must be durable before their tombstones are dropped.
+	if err := c.disk.syncDirectory(); err != nil { // The unlinks must be durable before their tombstones are dropped.
 		return err
 	}
-	file, err := s.replaceFile(quota.PriorityReclaim, tombstoneLogName, neededBytes, func(file vfs.File) error { return s.disk.write(file, encoded, 0) })
+	file, err := c.disk.replaceFile(quota.PriorityReclaim, tombstoneLogName, neededBytes, func(file vfs.File) error { return c.disk.write(file, encoded, 0) })
 	if err != nil {
 		return err
 	}
-	file, s.log.file = s.log.file, file
-	s.writeMirror(encoded, 0)
-	s.setLogSize(neededBytes)
-	s.generation.Store(generation)
-	s.mutex.Lock()
-	if isComplete || s.isLossPending { // Otherwise the loss was acknowledged during the rewrite.
-		s.isCheckpointDue = false
+	file, c.log.file = c.log.file, file
+	c.writeMirror(encoded, 0)
+	c.setLogSize(neededBytes)
+	c.generation.Store(generation)
+	c.mutex.Lock()
+	if isComplete || c.isLossPending { // Otherwise the loss was acknowledged during the rewrite.
+		c.isCheckpointDue = false
 	}
-	s.mutex.Unlock()
+	c.mutex.Unlock()
 	if file == nil { // Open could not open the previous log.
 		return nil
 	}
 	return file.Close()
 }
+
+// countQueuedTombstones returns the number of tombstones that are not yet durable. The caller holds the mutex.
+func (c *Catalog) countQueuedTombstones() int { return len(c.queuedTombstones) }
+
+// getLogSize returns the size of the log. The caller holds the mutex.
+func (c *Catalog) getLogSize() int64 { return c.log.size }
+
+// setSpaceShort sets whether removals lack space, in which case the log is rewritten sooner.
+func (c *Catalog) setSpaceShort(isShort bool) { c.isSpaceShort.Store(isShort) }
+
+// computeTombstoneBytes returns the most that count tombstones take in the log and its mirror.
+func computeTombstoneBytes(count int) int64 { return 2 * tombstoneSize * int64(count) }

@@ -50,15 +50,15 @@ func isDamagedData(data []byte, offset uint32, key record.Key, checksum uint32) 
 	return false
 }
 
-// findDamagedEntry returns the end of the last header, after the cataloged end, of an entry that was written completely and is not intact.
+// findDamagedEntry returns the end of the last header, outside explained, of an entry that was written completely and is not intact.
 // That entry may have been acknowledged. The result is 0 if a torn write explains every gap in content, which is from a file of size bytes.
-func (p *segmentParser) findDamagedEntry(content *segmentContent, size uint32, cataloged catalogEntry, tombstones extentSet) (headerEnd uint32) {
+func (p *segmentParser) findDamagedEntry(content *segmentContent, size uint32, explained extentSet) (headerEnd uint32) {
 	gaps := content.dead
 	if len(content.footerSpans) == 0 {
 		gaps = gaps.add(extent{content.dataEnd, size})
 	}
-	for _, gap := range cataloged.selectTornData(gaps.subtract(tombstones)) {
-		if cataloged.isSealed || gap.getLength() < entryHeaderSize {
+	for _, gap := range gaps.subtract(explained) {
+		if gap.getLength() < entryHeaderSize {
 			continue
 		}
 		header := p.read(extent{gap.start, gap.start + entryHeaderSize})

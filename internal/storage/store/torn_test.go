@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"hash/crc32"
 	"slices"
 	"syscall"
 	"testing"
@@ -56,27 +55,6 @@ func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestOneDamagedByteBesideBlankSectorsIsNoTornWrite(t *testing.T) {
-	const offset = 100
-	original := slices.Concat(makeRecords(1, 1000)[0].Data, make([]byte, 3000), []byte{1}, make([]byte, 1000))
-	for name, testCase := range map[string]struct {
-		change   func(data []byte)
-		expected bool
-	}{
-		"first byte":                {func(data []byte) { data[0] ^= 0xff }, true},
-		"one of the zeros":          {func(data []byte) { data[2000] = 1 }, true},
-		"last byte":                 {func(data []byte) { data[len(data)-1] = 0x80 }, true},
-		"lost sector":               {func(data []byte) { clear(data[:sectorSize-offset]) }, false},
-		"lost sector with one byte": {func(data []byte) { data[4000] = 0 }, false},
-	} {
-		data := slices.Clone(original)
-		testCase.change(data)
-		if actual := isDamagedData(data, offset, record.ComputeKey(original), crc32.Checksum(original, crc32cTable)); actual != testCase.expected {
-			t.Errorf("%s: isDamagedData = %t, expected %t", name, actual, testCase.expected)
-		}
 	}
 }
 

@@ -37,7 +37,7 @@ func runWithPrunedSegment(t *testing.T, body func(f *fixture, live []record.Reco
 		f.restart()
 		var offsets []int64
 		for _, stored := range records {
-			entry, _ := f.findCopy(stored.Key)
+			entry, _ := f.catalog.findCopy(stored.Key)
 			offsets = append(offsets, int64(entry.offset))
 		}
 		f.remove([]record.Record{records[2], records[5]})
@@ -88,9 +88,8 @@ func TestCatalogUpdateAfterACheckpointIsNoLoss(t *testing.T) {
 		f.putEach(records)
 		f.check(f.Remove(getKeys(records[3:])).Commit())
 		f.restart() // It truncates the dead tail.
-		f.check(f.rewriteLog())
-		f.segments[0].cataloged.isRecovered = false // A full disk has delayed this update.
-		f.check(f.FlushCatalog())
+		f.forceCheckpoint()
+		f.check(f.catalog.logEntry(f.catalog.segments[0].salt, f.catalog.segments[0].cataloged)) // A full disk has delayed this update.
 		f.restart()
 		f.checkLoss("update after a checkpoint", false)
 		f.checkContent(records[:3])

@@ -120,7 +120,7 @@ func TestDamagedByteInTombstoneLogIsNoLoss(t *testing.T) {
 		f.sleep(settleTime)
 		f.kill()
 		f.removeFile(mirrorName)
-		original, size := f.fs, f.log.size
+		original, size := f.fs, f.catalog.getLogSize()
 		for offset := int64(0); offset < size; offset += 5 {
 			f.fs = original.Clone()
 			f.flipByte(tombstoneLogName, offset)

@@ -18,7 +18,7 @@ func TestBackgroundRequestsYieldToSmallUploads(t *testing.T) {
 	}
 	readProof := func(f *fixture) { f.ReadChunks(getKeys(stored), func([]int, [][]byte) bool { return true }) }
 	punchHole := func(f *fixture) {
-		f.check(f.punchExtents(f.segments[0], false, extentSet{{4096, 8192}}))
+		f.check(f.compactor.punchExtents(f.catalog.segments[0], false, extentSet{{4096, 8192}}))
 	}
 	for name, testCase := range map[string]struct {
 		options                                Options

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -11,64 +10,53 @@ import (
 // minVerificationPause limits the retries of the verifier while the process lacks descriptors.
 const minVerificationPause = time.Millisecond
 
-// checkStamps flags the entries of each segment whose stamp is not the logged one, and verifies the first of them.
-// A store from before stampedVersion has no stamps, and is trusted unless it shows a loss.
-func (s *Store) checkStamps(version int) {
-	isChanged := func(g *segment) bool { return g.stamp != g.loggedStamp && !g.isScanned }
-	s.mutex.Lock()
-	if (version >= stampedVersion || len(s.losses) > 0) && slices.ContainsFunc(s.segments, isChanged) {
-		s.index.visitRange(record.FullRange, func(entry *indexEntry) bool {
-			if owner := s.getSegment(entry.segment); isChanged(owner) {
-				entry.sizeAndFlags |= unverifiedFlag
-				owner.unverifiedCount++
-			}
-			return true
-		})
-		s.unverifiedKeys = record.RangeSet{record.FullRange}
+// checkStamps verifies the first of the copies whose segments have changed since the log had their stamps.
+func (r *Recovery) checkStamps(version int) {
+	if r.catalog.flagChangedSegments(version) {
+		r.unverifiedKeys = record.RangeSet{record.FullRange}
 	}
-	s.areStampsChecked = true
-	s.mutex.Unlock()
-	for byteCount := int64(0); byteCount < s.options.getOpenVerificationBytes() && len(s.ListUnverifiedKeys()) > 0; {
-		byteCount += s.verifyNextCopies()
+	for byteCount := int64(0); byteCount < r.getOpenVerificationBytes() && len(r.ListUnverifiedKeys()) > 0; {
+		byteCount += r.verifyNextCopies()
 	}
 }
 
 // verifyNextCopies reads the lowest unverified copies, each of which is then intact or flagged as damaged. It returns their size.
-func (s *Store) verifyNextCopies() (byteCount int64) {
+func (r *Recovery) verifyNextCopies() (byteCount int64) {
 	var keys []record.Key
-	s.scanIndex(s.ListUnverifiedKeys()[0], func(entry *indexEntry) bool {
+	r.catalog.scanIndex(r.ListUnverifiedKeys()[0], func(entry *indexEntry) bool {
 		if entry.isUnverified() {
 			keys, byteCount = append(keys, entry.key), byteCount+entry.getExtent().getLength()
 		}
-		return byteCount < 2*s.options.SegmentBytes
+		return byteCount < 2*r.segmentBytes
 	})
-	s.newBatchReader(keys, checkPath).visitAll(func([]int, [][]byte) bool { return true })
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.unverifiedKeys = nil
+	r.readRecords(keys, func(int, []byte) {})
+	r.catalog.mutex.Lock()
+	defer r.catalog.mutex.Unlock()
+	r.unverifiedKeys = nil
 	if len(keys) > 0 { // A lack of descriptors leaves a copy unverified, so the next call passes these keys again.
-		s.unverifiedKeys = record.RangeSet{{First: keys[0], Last: record.FullRange.Last}}
+		r.unverifiedKeys = record.RangeSet{{First: keys[0], Last: record.FullRange.Last}}
 	}
 	return byteCount
 }
 
 // runVerifier verifies the copies that Open has left, in at most half of the disk's time.
-func (s *Store) runVerifier() {
-	for len(s.ListUnverifiedKeys()) > 0 && s.checkWritable() == nil {
-		startedAt := s.runtime.Now()
-		byteCount := s.verifyNextCopies()
-		sched.Sleep(s.runtime, max(s.runtime.Now().Sub(startedAt), minVerificationPause))
-		if throttle := s.throttle.Load(); throttle != nil {
-			(*throttle)(int(byteCount), false)
-		}
+func (r *Recovery) runVerifier() {
+	for len(r.ListUnverifiedKeys()) > 0 && r.disk.checkWritable() == nil {
+		startedAt := r.runtime.Now()
+		byteCount := r.verifyNextCopies()
+		sched.Sleep(r.runtime, max(r.runtime.Now().Sub(startedAt), minVerificationPause))
+		r.disk.awaitThrottle(byteCount, false)
 	}
-	s.flushStamps()
+	r.catalog.flushStamps()
 }
 
 // ListUnverifiedKeys returns ranges that contain every copy in a replaced or modified file that no read has verified yet.
 // AppendEntries lists such a copy as damaged. The caller must not modify the result. It never blocks.
-func (s *Store) ListUnverifiedKeys() record.RangeSet {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.unverifiedKeys
+func (r *Recovery) ListUnverifiedKeys() record.RangeSet {
+	r.catalog.mutex.RLock()
+	defer r.catalog.mutex.RUnlock()
+	return r.unverifiedKeys
 }
+
+// getOpenVerificationBytes returns how much Open verifies itself. It covers the segments that a crash leaves without a logged stamp.
+func (r *Recovery) getOpenVerificationBytes() int64 { return max(32*r.segmentBytes, 16<<20) }

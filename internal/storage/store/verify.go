@@ -14,9 +14,9 @@ import (
 func (s *Store) VerifyBatch(keys []record.Key) {
 	var small, suspects []record.Key
 	for _, key := range keys {
-		s.mutex.RLock()
-		entry, owner := s.findCopy(key)
-		s.mutex.RUnlock()
+		s.catalog.mutex.RLock()
+		entry, owner := s.catalog.findCopy(key)
+		s.catalog.mutex.RUnlock()
 		switch {
 		case owner == nil:
 		case entry.getExtent().getLength() <= bufferSize:
@@ -47,7 +47,7 @@ func (s *Store) isIntactInParts(owner *segment, entry indexEntry) (isIntact bool
 		hash := sha256.New()
 		for unread := entry.getExtent(); unread.getLength() > 0; {
 			end := min(int64(unread.end), vfs.RoundDown(int64(unread.start))+bufferSize)
-			part, err := s.readAt(owner, buffer, extent{unread.start, uint32(end)}, checkDevice)
+			part, err := s.files.readAt(&owner.segmentFile, buffer, extent{unread.start, uint32(end)}, checkDevice)
 			if err != nil {
 				return
 			}

@@ -16,7 +16,7 @@ func TestVerifyBatchFlagsDamageInEveryPart(t *testing.T) {
 			records := makeEqualRecords(1, 2, testCase.size)
 			f.putEach(records)
 			f.flipByte(f.listSegments()[0], int64(testCase.offset))
-			if entry, owner := f.findCopy(records[1].Key); !f.isIntactInParts(owner, entry) {
+			if entry, owner := f.catalog.findCopy(records[1].Key); !f.isIntactInParts(owner, entry) {
 				t.Errorf("%+v: the intact record does not verify in parts", testCase)
 			}
 			f.VerifyBatch([]record.Key{records[0].Key, records[1].Key, {}})

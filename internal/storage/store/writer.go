@@ -13,11 +13,12 @@ import (
 type segmentWriter struct {
 	disk    *disk
 	file    vfs.File
-	segment *segment
+	segment *segmentFile
 	// entries lists everything written, for the footer.
 	entries []indexEntry
 	// prefillBytes is how far beyond its entries a small append extends the file with zeros, which end at prefilledEnd.
-	prefillBytes, prefilledEnd int64
+	prefillBytes int64
+	prefilledEnd int64
 }
 
 // getStoredBytes returns the space that a record of size bytes takes in a sealed segment.
@@ -113,7 +114,7 @@ func (w *segmentWriter) writeEntries(records []record.Record) (err error) {
 func (w *segmentWriter) writeBuffered(records []record.Record, buffer []byte) error {
 	bufferOffset := int64(w.getEnd())
 	for index, stored := range records {
-		entry := indexEntry{stored.Key, location{w.segment.id, w.getEnd(), uint32(len(stored.Data))}}
+		entry := indexEntry{stored.Key, newLocation(w.segment.id, w.getEnd(), uint32(len(stored.Data)))}
 		w.entries = append(w.entries, entry)
 		buffer = w.segment.salt.appendEntryHeader(buffer, entry.offset, stored)
 		isBuffered := len(buffer)+len(stored.Data)+entryHeaderSize <= cap(buffer)
