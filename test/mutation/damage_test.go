@@ -16,7 +16,7 @@ func init() {
 			{"server/node/leave.go", "keptCount > 0 ||", ""},
 		}},
 		{"an unreadable copy counts as corrupt", detectByTest("testing/sim", "TestUnreadableLastCopyBlocksALeave"), []edit{
-			{"storage/store/corruption.go", "errors.Is(err, errChecksum)", "errors.Is(err, ErrDamaged)"},
+			{"storage/store/corruption.go", "errors.Is(err, segment.ErrChecksum)", "errors.Is(err, ErrDamaged)"},
 		}},
 		{"a replacement is downloaded without space", detectByTest("testing/sim", "TestNodeDownloadsNoReplacementThatItCannotStore"), []edit{
 			{"protocol/replication/scrub/replacement.go", "s.Intake.HasSpaceFor(entry.Size)", "entry.Size > 0"},

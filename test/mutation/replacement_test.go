@@ -11,7 +11,7 @@ func init() {
 		}},
 		{"files get no overdraft", byQuota("TestSmallFilesAreSavedAfterRemovalsHaveUsedThePartOfState"), []edit{{replace, "maxOverdraftBytes = 64 << 10", "maxOverdraftBytes = 0"}}},
 		{"the state's part is not regained", detectByTest("storage/store", "TestStateRegainsItsReserveAfterRemovals"), []edit{
-			{"storage/store/rewriter.go", "timeout = r.regainStateReserve(now)", ""},
+			{"storage/store/compaction/rewriter.go", "timeout = r.regainStateReserve(now)", ""},
 		}},
 	})
 }

@@ -4,55 +4,55 @@ func init() {
 	const propertyTest = "TestRestoredFilesKeepEveryRecord"
 	registerMutations("restored files", []mutation{
 		{"checkpoint writes tombstones for torn gaps", detectByTest("storage/store", "TestTornGapYieldsNoTombstone"), []edit{
-			{"storage/store/tombstones.go", ".subtract(owner.gaps.getExtents())", ""},
+			{"storage/store/catalog/tombstones.go", ".Subtract(owner.gaps.GetExtents())", ""},
 		}},
 		{"gap record is a tombstone", detectByTest("storage/store", "TestSparseCopyYieldsNoTombstone"), []edit{
-			{"storage/store/gaps.go", "logLostGap", "logTombstone"},
+			{"storage/store/catalog/gaps.go", "logLostGap", "logTombstone"},
 		}},
 		{"lost data is freed", detectByTest("storage/store", "TestSparseCopyYieldsNoTombstone"), []edit{
-			{"storage/store/loader.go", "content.dead.subtract(loaded.gaps.lost)", "content.dead"},
+			{"storage/store/recovery/loader.go", "content.Dead.Subtract(loaded.Gaps.Lost)", "content.Dead"},
 		}},
 		{"lost tail is truncated", detectByTest("storage/store", propertyTest), []edit{
-			{"storage/store/loader.go", "len(lost) > 0 &&", "false &&"},
+			{"storage/store/recovery/loader.go", "len(lost) > 0 &&", "false &&"},
 		}},
 		{"gaps are torn without a catalog", detectByTest("storage/store", propertyTest), []edit{
-			{"storage/store/gaps.go", "; !hasKnownLoss {", "; true {"},
+			{"storage/store/catalog/gaps.go", "; !hasKnownLoss {", "; true {"},
 		}},
 		{"superseded log removes records", detectByTest("storage/store", "TestRestoredLogRemovesNoDuplicate"), []edit{
-			{"storage/store/logrecovery.go", "log.checkEpochs(c.epochs)", ""},
+			{"storage/store/catalog/logrecovery.go", "log.checkEpochs(c.epochs)", ""},
 		}},
 		{"superseded log is not replaced", detectByTest("storage/store", "TestRestoredLogRemovesNoCopyBehindADuplicateReceipt"), []edit{
-			{"storage/store/logrecovery.go", "log.hasReadError || log.isSuperseded", "log.hasReadError"},
+			{"storage/store/catalog/logrecovery.go", "log.hasReadError || log.isSuperseded", "log.hasReadError"},
 		}},
 		{"stamp ignores the change time", detectByTest("storage/store", "TestFilledHolesUnderAnOlderLogAreNoCopies"), []edit{
 			{"platform/vfs/vfs.go", "uint64(i.ChangeTime)", "0"},
 		}},
 		{"stamp vouches for a damaged copy", detectByTest("storage/store", "TestLargeCopiedStoreCountsOnlyVerifiedRecords"), []edit{
-			{"storage/store/stamps.go", "+g.damagedCount", ""},
+			{"storage/store/catalog/stamps.go", "+g.damagedCount", ""},
 		}},
-		{"mirror of another log is used", detectByTest("storage/store", "TestMirrorOfAnotherLogRestoresNothing"), []edit{
-			{"storage/store/mirror.go", "if !isMirrorOf(", "if false && !isMirrorOf("},
+		{"mirror of another log is used", detectByTest("storage/store/catalog", "TestMirrorOfAnotherLogRestoresNothing"), []edit{
+			{"storage/store/catalog/mirror.go", "if !isMirrorOf(", "if false && !isMirrorOf("},
 		}},
 		{"end of an upload is not recorded", detectByTest("storage/store", "TestLossOfTheLastUploadAfterAKillIsReported"), []edit{
-			{"storage/store/lane.go", "s.catalog.recordEnd(int(l.id), target.salt, l.writer.getEnd())", ""},
+			{"storage/store/lane.go", "s.catalog.RecordEnd(int(l.id), target.Salt, l.writer.GetEnd())", ""},
 		}},
 		{"a copied segment is not synced", detectByTest("storage/store", "TestStartSyncsACopiedSegment"), []edit{
-			{"storage/store/loader.go", "(!isSealed || !isKnownFile)", "(!isSealed || !isKnownFile && false)"},
+			{"storage/store/recovery/loader.go", "(!isSealed || !isKnownFile)", "(!isSealed || !isKnownFile && false)"},
 		}},
 		{"end of an upload is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
-			{"storage/store/lane.go", "err = l.store.catalog.syncEnds()", ""},
+			{"storage/store/lane.go", "err = l.store.catalog.SyncEnds()", ""},
 		}},
 		{"end of a proved copy is not synced", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
-			{"storage/store/evidence.go", "err = c.store.catalog.syncEnds()", ""},
+			{"storage/store/evidence.go", "err = c.store.catalog.SyncEnds()", ""},
 		}},
 		{"end without room is not cataloged", detectByTest("storage/store", "TestTruncationOfTheLastAcknowledgedCopyIsALoss"), []edit{
-			{"storage/store/ends.go", "c.ends.needsCatalog.Store(true)", ""},
+			{"storage/store/catalog/ends.go", "c.ends.needsCatalog.Store(true)", ""},
 		}},
 		{"lost gaps are logged late", detectByTest("storage/store", "TestUnpunchedTombstonesHideNoKnownHole"), []edit{
-			{"storage/store/gaps.go", ".lost)) > 0", ".lost)) < 0"},
+			{"storage/store/catalog/gaps.go", ".Lost)) > 0", ".Lost)) < 0"},
 		}},
 		{"footer of an incomplete file is cached", detectByTest("storage/store", "TestCachedFooterHidesNoRestoredEntry"), []edit{
-			{"storage/store/footers.go", "if g.cataloged.isRecovered {", "if false {"},
+			{"storage/store/recovery/footers.go", "if g.GetCataloged().IsRecovered {", "if false {"},
 		}},
 	})
 }

@@ -10,7 +10,7 @@ func init() {
 			{"protocol/replication/handover/handover.go", "s.Store.CheckRestoredData()", "error(nil)"},
 		}},
 		{"a kept segment is not scanned", detectByTest("testing/sim", "TestLeaverWithAnIrreparableCopyWaitsForRestoredRecords"), []edit{
-			{"storage/store/salvage.go", "range readable {", "range readable[:0] {"},
+			{"storage/store/recovery/salvage.go", "range readable {", "range readable[:0] {"},
 		}},
 		{"a leaving disk needs no lease", detectByTest("testing/sim", "TestLeaveIsRefusedForALeavingDiskWithoutALease"), []edit{
 			{"server/node/leave.go", "case identity.StateDeparted:", "case identity.StateLeaving, identity.StateDeparted:"},

@@ -5,7 +5,7 @@ import "github.com/fenwick-commons/fenwick/internal/testing/sim"
 func init() {
 	registerMutations("write", []mutation{
 		{"no fsync before a receipt", detectByCheck(sim.CheckDurableReceipt), []edit{
-			{"storage/store/writer.go", "err = w.disk.sync(w.file)", "err = nil"},
+			{"storage/store/segment/writer.go", "err = w.Disk.Sync(w.File)", "err = nil"},
 		}},
 		{"write quorum 4", detectByCheck(sim.CheckWriteQuorum), []edit{
 			{"core/quorum/quorum.go", "Write = 5", "Write = 4"},

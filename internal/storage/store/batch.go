@@ -3,6 +3,8 @@ package store
 import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 const (
@@ -20,8 +22,8 @@ const (
 
 // span is the items that one read covers.
 type span struct {
-	extent
-	items []batchItem
+	segment.Extent
+	items []catalog.Copy
 	// content is the span's part of a buffer, and after the read the bytes of extent.
 	content []byte
 	isRead  bool
@@ -40,11 +42,11 @@ type chunk struct {
 type batchReader struct {
 	*Store
 	keys []record.Key
-	// level is checkPath or checkDevice.
-	level   checkLevel
+	// level is CheckPath or CheckDevice.
+	level   segment.CheckLevel
 	isProof bool
 	// unread ascends by disk order.
-	unread []batchItem
+	unread []catalog.Copy
 	ahead  readahead
 	// lastSpan is the end of the latest chunk of direct reads.
 	lastSpan span
@@ -70,50 +72,50 @@ func visitEach(visit func(index int, data []byte)) func([]int, [][]byte) bool {
 }
 
 // ReadChunks is ReadBatch with several records in each call of visit, until visit returns false. contents is parallel to indexes.
-// It is the read behind a proof, and so bypasses the page cache. It holds at most two buffers of streamBufferSize, and fills one while it visits the other. Concurrent calls
+// It is the read behind a proof, and so bypasses the page cache. It holds at most two buffers of StreamBufferSize, and fills one while it visits the other. Concurrent calls
 // take turns at the disk by whole buffers, and sorting and merging wait for them.
 func (s *Store) ReadChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
-	s.compactor.recordTransfer()
-	s.readChunks(keys, checkDevice, visit)
+	s.compactor.RecordTransfer()
+	s.readChunks(keys, segment.CheckDevice, visit)
 }
 
 // ConfirmChunks is ReadChunks for receipts and checks, which never pause on a busy node. Sorting and merging wait only for a large batch.
 func (s *Store) ConfirmChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
-	s.readChunks(keys, checkDevice, visit)
+	s.readChunks(keys, segment.CheckDevice, visit)
 }
 
 // ReadCachedChunks is ReadChunks through the page cache. Its bytes are no evidence that the device has them.
 func (s *Store) ReadCachedChunks(keys []record.Key, visit func(indexes []int, contents [][]byte) bool) {
-	s.readChunks(keys, checkPath, visit)
+	s.readChunks(keys, segment.CheckPath, visit)
 }
 
-func (s *Store) readChunks(keys []record.Key, level checkLevel, visit func(indexes []int, contents [][]byte) bool) {
+func (s *Store) readChunks(keys []record.Key, level segment.CheckLevel, visit func(indexes []int, contents [][]byte) bool) {
 	reader := s.newBatchReader(keys, level)
-	reader.isProof = level >= checkDevice
+	reader.isProof = level >= segment.CheckDevice
 	var totalBytes int64
 	for _, item := range reader.unread {
-		totalBytes += item.getExtent().getLength()
+		totalBytes += item.GetExtent().GetLength()
 	}
-	s.compactor.recordBatchRead(totalBytes)
+	s.compactor.RecordBatchRead(totalBytes)
 	unstreamedBytes := int64(maxUnstreamedBytes)
-	if level >= checkDevice {
+	if level >= segment.CheckDevice {
 		unstreamedBytes = 0
 	}
-	if totalBytes <= max(2*bufferSize, min(int64(len(reader.unread))*minStreamedRecordSize, unstreamedBytes)) {
+	if totalBytes <= max(2*segment.BufferSize, min(int64(len(reader.unread))*minStreamedRecordSize, unstreamedBytes)) {
 		reader.visitAll(visit)
 	} else {
 		reader.streamAll(visit)
 	}
 }
 
-func (s *Store) newBatchReader(keys []record.Key, level checkLevel) *batchReader {
-	return &batchReader{Store: s, keys: keys, level: level, unread: s.catalog.listCopies(keys)}
+func (s *Store) newBatchReader(keys []record.Key, level segment.CheckLevel) *batchReader {
+	return &batchReader{Store: s, keys: keys, level: level, unread: s.catalog.ListCopies(keys)}
 }
 
-// visitAll is ReadChunks with one buffer of bufferSize, or of one larger record, and without waiting for other readers.
+// visitAll is ReadChunks with one buffer of BufferSize, or of one larger record, and without waiting for other readers.
 func (r *batchReader) visitAll(visit func(indexes []int, contents [][]byte) bool) {
 	for shouldContinue := true; shouldContinue && len(r.unread) > 0; {
-		current := r.planChunk(bufferSize)
+		current := r.planChunk(segment.BufferSize)
 		startedAt := r.runtime.Now()
 		if r.readSpans(current.spans); r.isProof {
 			r.yieldToUploads(startedAt)
@@ -124,38 +126,38 @@ func (r *batchReader) visitAll(visit func(indexes []int, contents [][]byte) bool
 }
 
 // takeSpan returns the first of items, and those after it that lie close together within maxBytes.
-func takeSpan(items []batchItem, maxBytes int64) span {
-	count, covered := 1, items[0].getExtent()
-	for ; count < len(items) && items[count].owner == items[0].owner; count++ {
-		next := items[count].getExtent()
-		if int64(next.start)-int64(covered.end) > min(max(next.getLength(), minReadGap), maxReadGap) || int64(next.end-covered.start) > maxBytes {
+func takeSpan(items []catalog.Copy, maxBytes int64) span {
+	count, covered := 1, items[0].GetExtent()
+	for ; count < len(items) && items[count].Owner == items[0].Owner; count++ {
+		next := items[count].GetExtent()
+		if int64(next.Start)-int64(covered.End) > min(max(next.GetLength(), minReadGap), maxReadGap) || int64(next.End-covered.Start) > maxBytes {
 			break
 		}
-		covered.end = next.end
+		covered.End = next.End
 	}
-	return span{extent: covered, items: items[:count]}
+	return span{Extent: covered, items: items[:count]}
 }
 
 // planChunk takes the next unread item, and as many more as fit maxBytes. The caller releases the chunk.
 func (r *batchReader) planChunk(maxBytes int64) (planned chunk) {
-	byteCount, maxSpanBytes, paddingBytes := int64(0), int64(bufferSize), int64(0)
-	if r.level >= checkDevice {
-		maxSpanBytes, paddingBytes = maxBytes, edgeBytes
+	byteCount, maxSpanBytes, paddingBytes := int64(0), int64(segment.BufferSize), int64(0)
+	if r.level >= segment.CheckDevice {
+		maxSpanBytes, paddingBytes = maxBytes, segment.EdgeBytes
 	}
 	for len(r.unread) > 0 {
 		next := takeSpan(r.unread, min(maxSpanBytes, maxBytes-byteCount-paddingBytes))
-		readBytes := r.level.getReadExtent(next.extent).getLength()
+		readBytes := r.level.GetReadExtent(next.Extent).GetLength()
 		if byteCount > 0 && byteCount+readBytes > maxBytes {
 			break
 		}
 		planned.spans, r.unread, byteCount = append(planned.spans, next), r.unread[len(next.items):], byteCount+readBytes
-		r.batchReadBytes.Add(next.getLength())
+		r.batchReadBytes.Add(next.GetLength())
 	}
 	var remaining []byte
-	remaining, planned.release = acquireChunkBuffer(byteCount, r.isProof)
+	remaining, planned.release = segment.AcquireChunkBuffer(byteCount, r.isProof)
 	for index := range planned.spans {
 		covered := &planned.spans[index]
-		readBytes := r.level.getReadExtent(covered.extent).getLength()
+		readBytes := r.level.GetReadExtent(covered.Extent).GetLength()
 		covered.content, remaining = remaining[:readBytes], remaining[readBytes:]
 	}
 	return planned
@@ -172,19 +174,19 @@ func (r *batchReader) visitChunk(current chunk, visit func(indexes []int, conten
 	var byteCount int64
 	for index, covered := range current.spans {
 		for _, item := range covered.items {
-			key, end := r.keys[item.keyIndex], item.getExtent().end-covered.start
-			encoded := covered.content[item.offset-covered.start : end : end]
-			data, err := encoded[entryHeaderSize:], error(nil)
-			if !covered.isRead || item.isDamaged() || !item.owner.salt.isIntactEntry(encoded, indexEntry{key, item.location}) {
+			key, end := r.keys[item.KeyIndex], item.GetExtent().End-covered.Start
+			encoded := covered.content[item.Offset-covered.Start : end : end]
+			data, err := encoded[segment.EntryHeaderSize:], error(nil)
+			if !covered.isRead || item.IsDamaged() || !item.Owner.Salt.IsIntactEntry(encoded, segment.Entry{Key: key, Location: item.Location}) {
 				data, err = r.readRecord(key, r.level) // It follows a moved record, and updates the damage flag.
 			} else {
-				r.catalog.setVerified(indexEntry{key, item.location})
+				r.catalog.SetVerified(segment.Entry{Key: key, Location: item.Location})
 			}
 			if err == nil {
-				r.indexes, r.contents = append(r.indexes, int(item.keyIndex)), append(r.contents, data)
+				r.indexes, r.contents = append(r.indexes, int(item.KeyIndex)), append(r.contents, data)
 			}
 		}
-		if byteCount += covered.getLength(); index == len(current.spans)-1 || byteCount >= bufferSize*3/4 && len(r.indexes) >= minVisitCount {
+		if byteCount += covered.GetLength(); index == len(current.spans)-1 || byteCount >= segment.BufferSize*3/4 && len(r.indexes) >= minVisitCount {
 			if !visit(r.indexes, r.contents) {
 				return false
 			}
@@ -196,23 +198,23 @@ func (r *batchReader) visitChunk(current chunk, visit func(indexes []int, conten
 
 // readFirstSegment reads those of spans that share the segment of the first, verifies its path, and returns their number.
 func (r *batchReader) readFirstSegment(spans []span) (count int) {
-	owner := spans[0].items[0].owner
-	for count < len(spans) && spans[count].items[0].owner == owner {
+	owner := spans[0].items[0].Owner
+	for count < len(spans) && spans[count].items[0].Owner == owner {
 		count++
 	}
 	// After an error, the records of a span are read one by one. A lost path is a sticky failure.
-	_ = r.files.useFile(&owner.segmentFile, func(file vfs.File) error {
+	_ = r.files.UseFile(&owner.File, func(file vfs.File) error {
 		for index := range spans[:count] {
 			r.prefetchBeyond(spans[index])
-			content, err := r.files.readExtent(file, spans[index].content, spans[index].extent, r.level)
+			content, err := r.files.ReadExtent(file, spans[index].content, spans[index].Extent, r.level)
 			spans[index].content, spans[index].isRead = content, err == nil
 		}
-		return r.disk.fs.VerifyPath(owner.name)
+		return r.disk.FS.VerifyPath(owner.Name)
 	})
 	return count
 }
 
 // readRecords is ReadBatch for the store's own tasks. It uses one buffer, and is no transfer that sorting and merging wait for.
 func (s *Store) readRecords(keys []record.Key, visit func(index int, data []byte)) {
-	s.newBatchReader(keys, checkPath).visitAll(visitEach(visit))
+	s.newBatchReader(keys, segment.CheckPath).visitAll(visitEach(visit))
 }

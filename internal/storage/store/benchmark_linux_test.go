@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
 )
 
 var benchmarkRecordCount = flag.Int("records", 200_000, "number of records for BenchmarkDeep")
@@ -30,7 +32,7 @@ func drawRecords(random *rand.Rand, count int, drawSize func(*rand.Rand) int) []
 	records := make([]record.Record, count)
 	for index := range records {
 		for word := range slices.Chunk(records[index].Key[:], 8) {
-			byteOrder.PutUint64(word, random.Uint64())
+			binary.LittleEndian.PutUint64(word, random.Uint64())
 		}
 		records[index].Data = sharedData[:drawSize(random)]
 	}
@@ -61,7 +63,7 @@ func ingestUploads(b *testing.B, s *Store, count int, drawSize func(*rand.Rand) 
 	for ; count > 0; count -= 500 {
 		requireNoError(b, s.Put(quota.PriorityClient, drawRecords(random, min(count, 500), drawSize)))
 	}
-	time.Sleep(idleTimeout + 100*time.Millisecond)
+	time.Sleep(compaction.IdleTimeout + 100*time.Millisecond)
 	waitUntilIdle(b, s)
 	stats := s.GetStats()
 	b.ReportMetric(float64(stats.WrittenBytes)/float64(stats.RecordBytes), "ingest-written/stored")
@@ -125,7 +127,7 @@ func BenchmarkDeep(b *testing.B) {
 		s = openRealStore(b, directory, Options{})
 		b.ReportMetric(time.Since(start).Seconds(), "cold-open-s")
 		b.ReportMetric(float64(measureHeap()-oldHeapBytes)/float64(*benchmarkRecordCount), "heap-B/record")
-		b.ReportMetric(float64(len(s.catalog.segments)), "segments")
+		b.ReportMetric(float64(len(s.catalog.GetSegments())), "segments")
 		measureColdProofRead(b, s)
 		measurePrune(b, s, *benchmarkRecordCount/5, 1)
 	}

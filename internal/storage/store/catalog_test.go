@@ -13,6 +13,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -28,7 +31,7 @@ func (f *fixture) truncateFile(name string, size int64) {
 
 func (f *fixture) removeFile(name string) {
 	f.check(f.fs.Remove(name))
-	f.check(f.fs.SyncDirectory(directoryName))
+	f.check(f.fs.SyncDirectory(disk.DirectoryName))
 }
 
 func TestLossIsReportedUntilAcknowledged(t *testing.T) {
@@ -39,13 +42,13 @@ func TestLossIsReportedUntilAcknowledged(t *testing.T) {
 	}{
 		"new segment removed":  {0, (*fixture).removeFile},
 		"old segment removed":  {time.Minute, (*fixture).removeFile},
-		"segment truncated":    {catalogInterval + time.Second, func(f *fixture, name string) { f.truncateFile(name, 5000) }},
-		"entry without footer": {catalogInterval + time.Second, func(f *fixture, name string) { f.flipByte(name, 5000) }},
-		"catalog removed":      {0, func(f *fixture, _ string) { f.removeFile(tombstoneLogName) }},
-		"catalog emptied":      {0, func(f *fixture, _ string) { f.truncateFile(tombstoneLogName, 0) }},
-		"truncation that only the catalog shows": {catalogInterval + time.Second, func(f *fixture, name string) {
+		"segment truncated":    {catalog.CatalogInterval + time.Second, func(f *fixture, name string) { f.truncateFile(name, 5000) }},
+		"entry without footer": {catalog.CatalogInterval + time.Second, func(f *fixture, name string) { f.flipByte(name, 5000) }},
+		"catalog removed":      {0, func(f *fixture, _ string) { f.removeFile(catalog.TombstoneLogName) }},
+		"catalog emptied":      {0, func(f *fixture, _ string) { f.truncateFile(catalog.TombstoneLogName, 0) }},
+		"truncation that only the catalog shows": {catalog.CatalogInterval + time.Second, func(f *fixture, name string) {
 			f.truncateFile(name, 5000)
-			f.removeFile(endsName)
+			f.removeFile(catalog.EndsName)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,7 +61,7 @@ func TestLossIsReportedUntilAcknowledged(t *testing.T) {
 				f.restart()
 				f.checkLoss("first start", true)
 
-				pruned := makeEqualRecords(2, 4*minCheckpointBytes/tombstoneSize, 8)
+				pruned := makeEqualRecords(2, 4*catalog.MinCheckpointBytes/catalog.TombstoneSize, 8)
 				f.putEach(pruned)
 				for single := range slices.Chunk(pruned, 1) {
 					f.remove(single)
@@ -105,14 +108,14 @@ func (f *fixture) loadDirectory(source string) {
 	f.fs = memfs.New(2)
 	_, err := quota.Open(f.fs, f.capacityBytes)
 	f.check(err)
-	f.check(f.fs.MakeDirectory(directoryName))
+	f.check(f.fs.MakeDirectory(disk.DirectoryName))
 	f.check(f.fs.SyncDirectory("."))
-	entries, err := os.ReadDir(path.Join(source, directoryName))
+	entries, err := os.ReadDir(path.Join(source, disk.DirectoryName))
 	f.check(err)
 	for _, entry := range entries {
-		content, err := os.ReadFile(path.Join(source, directoryName, entry.Name()))
+		content, err := os.ReadFile(path.Join(source, disk.DirectoryName, entry.Name()))
 		f.check(err)
-		f.check(vfs.ReplaceFile(f.fs, path.Join(directoryName, entry.Name()), content))
+		f.check(vfs.ReplaceFile(f.fs, path.Join(disk.DirectoryName, entry.Name()), content))
 	}
 }
 
@@ -135,7 +138,7 @@ func TestVersion3IsUpgraded(t *testing.T) {
 				t.Errorf("Open verified %d bytes, expected 0", readBytes)
 			}
 			f.checkContent(records)
-			f.readFile(formatMarkerName(formatVersion))
+			f.readFile(catalog.FormatMarkerName(catalog.FormatVersion))
 		}
 	})
 }
@@ -194,22 +197,22 @@ func TestCatalogOfManySegmentsCostsFewWrites(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := f.loadVersion1()
 		for index, stored := range makeEqualRecords(2, segmentCount, 8) {
-			file, err := f.fs.Create(formatSegmentName(salt(index+1), kindBulk))
+			file, err := f.fs.Create(segment.FormatName(segment.Salt(index+1), segment.KindBulk))
 			f.check(err)
-			_, err = file.WriteAt(append(salt(index+1).appendEntryHeader(nil, 0, stored), stored.Data...), 0)
+			_, err = file.WriteAt(append(segment.Salt(index+1).AppendEntryHeader(nil, 0, stored), stored.Data...), 0)
 			f.check(err)
 			records = append(records, stored)
 		}
 		f.check(f.open())
-		if limit := int64(2*segmentCount+100) * tombstoneSize; f.catalog.getLogSize() > limit { // An entry and a stamp for each
-			t.Errorf("the log has %d bytes, expected at most %d", f.catalog.getLogSize(), limit)
+		if limit := int64(2*segmentCount+100) * catalog.TombstoneSize; f.catalog.GetLogSize() > limit { // An entry and a stamp for each
+			t.Errorf("the log has %d bytes, expected at most %d", f.catalog.GetLogSize(), limit)
 		}
-		oldSize, added := f.catalog.getLogSize(), makeEqualRecords(3, 1, 8)
-		if f.putEach(added); f.catalog.getLogSize() != oldSize+2*tombstoneSize { // The catalog entry and the generation
-			t.Errorf("a new segment added %d bytes to the log, expected %d", f.catalog.getLogSize()-oldSize, 2*tombstoneSize)
+		oldSize, added := f.catalog.GetLogSize(), makeEqualRecords(3, 1, 8)
+		if f.putEach(added); f.catalog.GetLogSize() != oldSize+2*catalog.TombstoneSize { // The catalog entry and the generation
+			t.Errorf("a new segment added %d bytes to the log, expected %d", f.catalog.GetLogSize()-oldSize, 2*catalog.TombstoneSize)
 		}
 		f.kill()
-		f.removeFile(formatSegmentName(segmentCount, kindBulk))
+		f.removeFile(segment.FormatName(segmentCount, segment.KindBulk))
 		if f.check(f.open()); len(f.ListLosses()) != 1 {
 			t.Errorf("ListLosses = %q, expected 1 file", f.ListLosses())
 		}
@@ -229,8 +232,8 @@ func TestFlushCatalogForWritesOnlyForItsKeys(t *testing.T) {
 		}
 		f.check(f.FlushCatalogFor(record.Span(records[1].Key)))
 		f.kill()
-		f.removeFile(endsName) // It would show the loss without the catalog.
-		f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
+		f.removeFile(catalog.EndsName) // It would show the loss without the catalog.
+		f.truncateFile(f.listSegments()[0], segment.EntryHeaderSize+2000)
 		f.restart()
 		f.checkLoss("start after the truncation of the flushed record", true)
 	})
@@ -240,9 +243,9 @@ func TestLogIsCheckpointedAfterCatalogEntriesAloneHaveMadeItObsolete(t *testing.
 	runWithStore(t, Options{}, 1<<30, func(f *fixture) {
 		f.putEach(makeRecords(1, 1000))
 		f.sleep(time.Minute)
-		owner := f.catalog.segments[0]
-		for range 2 * minCheckpointBytes / tombstoneSize {
-			f.check(f.catalog.logEntry(owner.salt, owner.cataloged))
+		owner := f.catalog.GetSegments()[0]
+		for range 2 * catalog.MinCheckpointBytes / catalog.TombstoneSize {
+			f.check(f.catalog.LogEntry(owner.Salt, owner.GetCataloged()))
 		}
 		obsoleteBytes := f.GetStats().UnreclaimedBytes
 		if f.sleep(time.Minute); obsoleteBytes == 0 || f.GetStats().UnreclaimedBytes != 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
 )
 
 func TestBackupFromBeforeARollbackIsALoss(t *testing.T) {
@@ -22,7 +23,7 @@ func TestBackupFromBeforeARollbackIsALoss(t *testing.T) {
 			f.kill()
 			switch rollback {
 			case "truncated log":
-				f.modifyFile(tombstoneLogName, func(file vfs.File) error { return file.Truncate(4 * tombstoneSize) })
+				f.modifyFile(catalog.TombstoneLogName, func(file vfs.File) error { return file.Truncate(4 * catalog.TombstoneSize) })
 			case "older store":
 				f.fs = firstBackup
 			default:

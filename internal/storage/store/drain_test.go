@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -46,12 +49,12 @@ func TestRemovalDuringSortPunchesOnlyTheRemovedRecords(t *testing.T) {
 	runWithSlowSort(t, func(s slowSort) {
 		s.waitUntil(func() bool { return s.counts[memfs.OperationRename] == 2 })
 		s.ReadBatch(getKeys(s.records[:10]), func(int, []byte) {}) // The sort pauses for a proof.
-		s.sleep(idleTimeout / 2)
+		s.sleep(compaction.IdleTimeout / 2)
 		allocatedBytes := measureStore(t, s.fs)
 		s.remove(slices.Concat(s.records[:3], s.records[397:]))
 		s.waitUntil(func() bool { return s.GetStats().UnreclaimedBytes == 0 })
 		const copyCount = 9 // The first 3 records have been moved.
-		if freedBytes := allocatedBytes - measureStore(t, s.fs); freedBytes < copyCount*(100_000-edgeBytes) {
+		if freedBytes := allocatedBytes - measureStore(t, s.fs); freedBytes < copyCount*(100_000-segment.EdgeBytes) {
 			t.Errorf("freed %d bytes, expected the whole blocks of %d copies of 100000 bytes", freedBytes, copyCount)
 		}
 		var maxUnreclaimedBytes int64
@@ -72,7 +75,7 @@ func TestUncommittedRemovalDuringSortGetsNoHole(t *testing.T) {
 		s.waitUntil(func() bool { return s.counts[memfs.OperationRename] == 1 })
 		s.Remove(getKeys(s.records[399:]))
 		s.remove(s.records[:1])
-		s.sleep(idleTimeout / 2)
+		s.sleep(compaction.IdleTimeout / 2)
 		s.kill()
 		s.check(s.open())
 		s.checkContent(s.records[1:])
@@ -84,9 +87,9 @@ func TestSortEndsItsOutputForAProof(t *testing.T) {
 		writtenBytes := s.GetStats().WrittenBytes
 		s.waitUntil(func() bool { return s.counts[memfs.OperationRead] > 0 })
 		s.ReadBatch(getKeys(s.records[:10]), func(int, []byte) {})
-		s.sleep(idleTimeout * 3 / 4)
-		if actual := s.GetStats().WrittenBytes - writtenBytes; actual > moveSyncBytes*5/4 || s.counts[memfs.OperationRename] != 1 {
-			t.Errorf("the sort wrote %d bytes and %d files during a proof, expected one file with one step of %d", actual, s.counts[memfs.OperationRename], moveSyncBytes)
+		s.sleep(compaction.IdleTimeout * 3 / 4)
+		if actual := s.GetStats().WrittenBytes - writtenBytes; actual > compaction.MoveSyncBytes*5/4 || s.counts[memfs.OperationRename] != 1 {
+			t.Errorf("the sort wrote %d bytes and %d files during a proof, expected one file with one step of %d", actual, s.counts[memfs.OperationRename], compaction.MoveSyncBytes)
 		}
 		s.waitUntil(s.isSorted)
 		s.sleep(settleTime)
@@ -118,12 +121,12 @@ func TestSortWaitsForOutgoingRecords(t *testing.T) {
 			runWithSlowSort(t, func(s slowSort) {
 				s.SetFutureRanges(func() record.RangeSet { return record.RangeSet{record.Span(getKeys(s.records[4:])...)} })
 				for removed := range slices.Chunk(s.records[:removedCount], 1) {
-					s.sleep(outgoingTimeout - time.Second)
+					s.sleep(compaction.OutgoingTimeout - time.Second)
 					s.remove(removed)
 				}
-				expected := idleTimeout
+				expected := compaction.IdleTimeout
 				if removedCount < 4 {
-					expected = outgoingTimeout
+					expected = compaction.OutgoingTimeout
 				}
 				if actual := s.waitUntil(func() bool { return s.counts[memfs.OperationRead] > 0 }); (actual - expected).Abs() > time.Second {
 					t.Errorf("the sort started %v after the last removal, expected %v", actual, expected)
@@ -143,8 +146,8 @@ func TestRecordCountsAsPendingDuringItsFsync(t *testing.T) {
 			return nil
 		})
 		f.putEach(makeRecords(1, 1<<20))
-		if after := f.GetStats(); during.RecordBytes != 0 || during.PendingWriteBytes != getStoredBytes(1<<20) || after.PendingWriteBytes != 0 {
-			t.Errorf("stats = %+v during the fsync and %+v after it, expected %d pending bytes and then 0", during, after, getStoredBytes(1<<20))
+		if after := f.GetStats(); during.RecordBytes != 0 || during.PendingWriteBytes != segment.GetStoredBytes(1<<20) || after.PendingWriteBytes != 0 {
+			t.Errorf("stats = %+v during the fsync and %+v after it, expected %d pending bytes and then 0", during, after, segment.GetStoredBytes(1<<20))
 		}
 	})
 }
@@ -154,8 +157,8 @@ func TestSortKeepsTheOriginalsOfALostOutput(t *testing.T) {
 		records := makeEqualRecords(1, 20, 100_000)
 		f.putEach(records)
 		f.fs.SetInterceptor(func(operation memfs.Operation, _ string) error {
-			if last := f.catalog.segments[len(f.catalog.segments)-1]; operation == memfs.OperationSyncDirectory && last.state == stateInstalling {
-				f.check(f.fs.Remove(last.name))
+			if last := f.catalog.GetSegments()[len(f.catalog.GetSegments())-1]; operation == memfs.OperationSyncDirectory && last.GetState() == catalog.StateInstalling {
+				f.check(f.fs.Remove(last.Name))
 			}
 			return nil
 		})

@@ -7,6 +7,8 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -29,10 +31,10 @@ func countErasedDuplicates(t *testing.T, hasRoom bool) (erasedCount int) {
 		f.check(f.Put(quota.PriorityRepair, records[1:2]))
 		f.sleep(settleTime)
 		f.kill()
-		original := f.readFile(tombstoneLogName)
+		original := f.readFile(catalog.TombstoneLogName)
 		removeLog(f)
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
-			if !hasRoom && operation == memfs.OperationCreate && strings.Contains(name, string(kindSorted)) {
+			if !hasRoom && operation == memfs.OperationCreate && strings.Contains(name, string(segment.KindSorted)) {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -41,7 +43,7 @@ func countErasedDuplicates(t *testing.T, hasRoom bool) (erasedCount int) {
 		f.sleep(settleTime)
 		f.checkContent(records)
 		f.kill()
-		f.check(vfs.ReplaceFile(f.fs, tombstoneLogName, original))
+		f.check(vfs.ReplaceFile(f.fs, catalog.TombstoneLogName, original))
 		f.check(f.open())
 		f.checkLoss("complete log", true)
 		erasedCount = len(records) - f.countReadable(records)
@@ -63,12 +65,12 @@ func TestRestoredLogRemovesNoCopyBehindADuplicateReceipt(t *testing.T) {
 		f.putEach(records)
 		f.remove(records[50:51])
 		f.kill()
-		original := f.readFile(tombstoneLogName)
+		original := f.readFile(catalog.TombstoneLogName)
 		removeLog(f)
 		f.check(f.open())
 		f.putEach(records[50:51])
 		f.kill()
-		f.check(vfs.ReplaceFile(f.fs, tombstoneLogName, original))
+		f.check(vfs.ReplaceFile(f.fs, catalog.TombstoneLogName, original))
 		for range 2 {
 			f.restart()
 			f.checkContent(records)

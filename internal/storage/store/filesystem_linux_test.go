@@ -25,9 +25,9 @@ func fillVolume(t *testing.T, volume *vfstest.Volume, options Options) (*Store, 
 	putConcurrently(t, s, records, 64)
 	if !options.ArrivalOrder { // The copies of a running sort would distort the free space.
 		waitUntil(t, func() bool {
-			s.catalog.mutex.RLock()
-			defer s.catalog.mutex.RUnlock()
-			return measureUnsortedBytes(s) < s.catalog.getIndex().getBytes()/2 && s.compactor.getProgress().PendingRewriteBytes == 0
+			s.catalog.Mutex.RLock()
+			defer s.catalog.Mutex.RUnlock()
+			return measureUnsortedBytes(s) < s.catalog.GetIndex().GetBytes()/2 && s.compactor.GetProgress().PendingRewriteBytes == 0
 		})
 	}
 	return s, sortRecords(records)
@@ -36,7 +36,7 @@ func fillVolume(t *testing.T, volume *vfstest.Volume, options Options) (*Store, 
 // pruneRecords does the disk work of pruning: it creates a log file, removes records, and waits until s reports their space as freed.
 func pruneRecords(t *testing.T, s *Store, records []record.Record) (removedBytes int64) {
 	requireNoError(t, s.account.RetryWithReserve(func() error {
-		return errors.Join(s.disk.fs.MakeDirectory("log"), vfs.ReplaceFile(s.disk.fs, "log/first", make([]byte, 100_000)))
+		return errors.Join(s.disk.FS.MakeDirectory("log"), vfs.ReplaceFile(s.disk.FS, "log/first", make([]byte, 100_000)))
 	}))
 	storedBytes := s.GetStats().RecordBytes
 	requireNoError(t, s.Remove(getKeys(records)).Commit())
@@ -94,7 +94,7 @@ func checkFreedSpace(t *testing.T, options Options) {
 			volume := vfstest.Mount(t, testCase.typeName, 400<<20, testCase.mkfsArguments...)
 			s, records := fillVolume(t, volume, options)
 			testCase.exhaust(volume)
-			requireNoError(t, s.disk.fs.SyncFreedSpace())
+			requireNoError(t, s.disk.FS.SyncFreedSpace())
 			getFreeBytes := volume.GetFreeBytes
 			if testCase.resource == "metadata" { // The store releases and restores a part of the ballast, which changes the metadata by megabytes.
 				getFreeBytes = volume.GetFreeDataBytes
@@ -158,7 +158,7 @@ func TestOpenSegmentsKeepNoSpareBlocksOnXFS(t *testing.T) {
 	volume := vfstest.Mount(t, "xfs", 4<<30)
 	s := openRealStore(t, volume.Path, Options{ArrivalOrder: true})
 	putConcurrently(t, s, makeEqualRecords(1, 5, record.MaxSize), 1)
-	info, err := s.disk.fs.Stat(s.lanes[laneClientLarge].target.name) // Closing a descriptor would free the spare blocks.
+	info, err := s.disk.FS.Stat(s.lanes[laneClientLarge].target.Name) // Closing a descriptor would free the spare blocks.
 	if requireNoError(t, err); info.AllocatedBytes > info.Size*101/100 {
 		t.Errorf("%d bytes allocated for an open segment of %d bytes, expected at most 1%% more", info.AllocatedBytes, info.Size)
 	}

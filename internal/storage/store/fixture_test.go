@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"path"
@@ -14,13 +15,16 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
 
 func makeRecords(seed uint64, sizes ...int) (records []record.Record) {
 	var chachaSeed [32]byte
-	byteOrder.PutUint64(chachaSeed[:], seed)
+	binary.LittleEndian.PutUint64(chachaSeed[:], seed)
 	random := rand.NewChaCha8(chachaSeed)
 	for _, size := range sizes {
 		data := make([]byte, size)
@@ -62,9 +66,9 @@ func measureStore(t *testing.T, fs *memfs.FS) int64 {
 
 // measureUnsortedBytes returns the live bytes of the arrival segments.
 func measureUnsortedBytes(s *Store) (unsortedBytes int64) {
-	for _, current := range s.catalog.segments {
-		if current.kind == kindArrival {
-			unsortedBytes += current.getLiveBytes()
+	for _, current := range s.catalog.GetSegments() {
+		if current.Kind == segment.KindArrival {
+			unsortedBytes += current.GetLiveBytes()
 		}
 	}
 	return unsortedBytes
@@ -77,17 +81,17 @@ func checkSpace(t *testing.T, s *Store, fs *memfs.FS, capacityBytes int64) {
 	if stats.UnreclaimedBytes != 0 {
 		t.Errorf("UnreclaimedBytes = %d at rest, expected 0", stats.UnreclaimedBytes)
 	}
-	liveBytes, chargedBytes := stats.RecordBytes+stats.RecordCount*getStoredBytes(0), 2*vfs.RoundUp(s.catalog.getLogSize())+s.recovery.footerCacheBytes+measureSalvageFiles(fs)+2*vfs.BlockSize // with the probe and the ends file
-	limit := liveBytes + liveBytes/wasteDivisor + 2*minCheckpointBytes
-	for _, current := range s.catalog.segments {
-		limit += edgeBytes * (2 + current.pinnedCount + int64(len(current.footerSpans)/4))
-		chargedBytes += current.chargedBytes
+	liveBytes, chargedBytes := stats.RecordBytes+stats.RecordCount*segment.GetStoredBytes(0), 2*vfs.RoundUp(s.catalog.GetLogSize())+s.recovery.GetFooterCacheBytes()+measureSalvageFiles(fs)+2*vfs.BlockSize // with the probe and the ends file
+	limit := liveBytes + liveBytes/compaction.WasteDivisor + 2*catalog.MinCheckpointBytes
+	for _, current := range s.catalog.GetSegments() {
+		limit += segment.EdgeBytes * (2 + current.GetPinnedCount() + int64(len(current.GetFooterSpans())/4))
+		chargedBytes += current.GetChargedBytes()
 	}
 	if allocatedBytes > limit {
-		t.Errorf("%d bytes allocated for %d live bytes in %d segments, expected at most %d", allocatedBytes, liveBytes, len(s.catalog.segments), limit)
+		t.Errorf("%d bytes allocated for %d live bytes in %d segments, expected at most %d", allocatedBytes, liveBytes, len(s.catalog.GetSegments()), limit)
 	}
 	// An open segment is charged for its footer in advance, and a failed footer may leave a block.
-	if slack := liveBytes/20 + 8*edgeBytes; chargedBytes < allocatedBytes-edgeBytes || chargedBytes > allocatedBytes+slack {
+	if slack := liveBytes/20 + 8*segment.EdgeBytes; chargedBytes < allocatedBytes-segment.EdgeBytes || chargedBytes > allocatedBytes+slack {
 		t.Errorf("%d bytes charged for %d allocated bytes", chargedBytes, allocatedBytes)
 	}
 	empty, _ := quota.Open(memfs.New(0), capacityBytes)
@@ -158,8 +162,8 @@ func (f *fixture) reopenWithoutHoles() {
 }
 
 func (f *fixture) forceCheckpoint() {
-	f.catalog.requestCheckpoint()
-	f.check(f.catalog.checkpointLog())
+	f.catalog.RequestCheckpoint()
+	f.check(f.catalog.CheckpointLog())
 }
 
 func (f *fixture) putEach(records []record.Record) {
@@ -191,7 +195,7 @@ func (f *fixture) checkContent(records []record.Record) {
 }
 
 func (f *fixture) listSegments() (names []string) {
-	all, err := listDirectory(f.fs)
+	all, err := catalog.ListDirectory(f.fs)
 	f.check(err)
 	return slices.DeleteFunc(all, func(name string) bool { return path.Ext(name) == "" })
 }

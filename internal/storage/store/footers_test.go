@@ -6,6 +6,8 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/recovery"
 )
 
 // runWithFooterCache calls body with a store whose footers are cached, and its records in key order.
@@ -14,7 +16,7 @@ func runWithFooterCache(t *testing.T, body func(*fixture, []record.Record)) {
 		records := makeEqualRecords(1, 400, 10_000)
 		f.putEach(records)
 		f.sleep(settleTime)
-		_, err := f.fs.Stat(footerCacheName)
+		_, err := f.fs.Stat(recovery.FooterCacheName)
 		f.check(err)
 		body(f, sortRecords(records))
 	})
@@ -24,12 +26,12 @@ func TestDamagedFooterCacheLosesNothing(t *testing.T) {
 	t.Parallel()
 	runWithFooterCache(t, func(f *fixture, records []record.Record) {
 		for offset := int64(0); offset < 700; offset += 3 {
-			f.flipByte(footerCacheName, offset)
+			f.flipByte(recovery.FooterCacheName, offset)
 			f.restart()
 			if count := f.GetStats().RecordCount; count != int64(len(records)) || len(f.ListLosses()) > 0 {
 				t.Errorf("damage at offset %d left %d of %d records and the losses %q", offset, count, len(records), f.ListLosses())
 			}
-			f.flipByte(footerCacheName, offset)
+			f.flipByte(recovery.FooterCacheName, offset)
 		}
 		f.checkContent(records)
 	})
@@ -40,14 +42,14 @@ func TestFooterCacheHidesNoTruncation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFooterCache(t, func(f *fixture, records []record.Record) {
 				key := records[1].Key
-				entry, owner := f.catalog.findCopy(key)
-				size := int64(entry.offset)
+				entry, owner := f.catalog.FindCopy(key)
+				size := int64(entry.Offset)
 				if isWithinEntry {
 					key, size = records[0].Key, vfs.BlockSize
-					_, owner = f.catalog.findCopy(key)
+					_, owner = f.catalog.FindCopy(key)
 				}
 				f.kill()
-				f.truncateFile(owner.name, size)
+				f.truncateFile(owner.Name, size)
 				f.check(f.open())
 				if f.Has(key) || len(f.ListLosses()) != 1 {
 					t.Errorf("Has = %t with the losses %q, expected false and one loss", f.Has(key), f.ListLosses())
@@ -59,12 +61,12 @@ func TestFooterCacheHidesNoTruncation(t *testing.T) {
 
 func TestNewFooterRemovesTheFooterCache(t *testing.T) {
 	runWithFooterCache(t, func(f *fixture, records []record.Record) {
-		_, owner := f.catalog.findCopy(records[0].Key)
+		_, owner := f.catalog.FindCopy(records[0].Key)
 		f.kill()
-		f.truncateFile(owner.name, int64(owner.dataEnd))
+		f.truncateFile(owner.Name, int64(owner.GetDataEnd()))
 		f.check(f.open())
 		f.checkLoss("missing footer", false)
-		if _, err := f.fs.Stat(footerCacheName); err == nil {
+		if _, err := f.fs.Stat(recovery.FooterCacheName); err == nil {
 			t.Error("the cache exists after a segment got a new footer, expected it to be removed")
 		}
 	})
@@ -76,8 +78,8 @@ func TestFooterCacheRestoresNoRemovedRecordAndIsFreed(t *testing.T) {
 		f.restart()
 		f.checkContent(slices.Concat(records[:101], records[103:]))
 		f.remove(records[3:])
-		f.sleep(idleTimeout / 2)
-		if _, err := f.fs.Stat(footerCacheName); err == nil {
+		f.sleep(compaction.IdleTimeout / 2)
+		if _, err := f.fs.Stat(recovery.FooterCacheName); err == nil {
 			t.Error("the cache exists after its segments were unlinked, expected it to be removed")
 		}
 		checkSpace(t, f.Store, f.fs, f.capacityBytes)

@@ -7,27 +7,29 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 // SelectAdjacent returns the stored ones of the ascending keys that come first in disk order, up to maxBytes, in key order.
 // hasMore reports that others would fit into another call. It never blocks.
 // A batch that is half full ends with a segment, because a batch that starts within one takes a seek more.
 func (s *Store) SelectAdjacent(keys []record.Key, maxBytes int) (entries []record.Entry, hasMore bool) {
-	var owner *segment
+	var owner *catalog.Segment
 	byteCount, alignedCount := 0, 0
-	for _, item := range s.newBatchReader(keys, checkPath).unread {
-		size := int(item.getSize())
+	for _, item := range s.newBatchReader(keys, segment.CheckPath).unread {
+		size := int(item.GetSize())
 		if size > maxBytes {
 			continue
 		}
-		if item.owner != owner && byteCount >= maxBytes/2 {
+		if item.Owner != owner && byteCount >= maxBytes/2 {
 			alignedCount = len(entries)
 		}
-		if owner, hasMore = item.owner, byteCount+size > maxBytes; hasMore {
+		if owner, hasMore = item.Owner, byteCount+size > maxBytes; hasMore {
 			entries = entries[:cmp.Or(alignedCount, len(entries))]
 			break
 		}
-		entries, byteCount = append(entries, record.Entry{Key: keys[item.keyIndex], Size: item.getSize()}), byteCount+size
+		entries, byteCount = append(entries, record.Entry{Key: keys[item.KeyIndex], Size: item.GetSize()}), byteCount+size
 	}
 	slices.SortFunc(entries, func(a, b record.Entry) int { return a.Key.Compare(b.Key) })
 	return entries, hasMore
@@ -48,7 +50,7 @@ func (s *Store) ReserveSpace(entries []record.Entry) (reservation *Reservation, 
 		return reservation, nil
 	}
 	for _, entry := range entries {
-		storedBytes := getStoredBytes(int(entry.Size))
+		storedBytes := segment.GetStoredBytes(int(entry.Size))
 		if storedBytes <= s.account.GetAvailableBytes(quota.PriorityRepair) && s.account.ReserveForRecords(s.runtime, quota.PriorityRepair, storedBytes) == nil {
 			fitting, reservation.heldBytes = append(fitting, entry), reservation.heldBytes+storedBytes
 		}
@@ -60,7 +62,7 @@ func (s *Store) ReserveSpace(entries []record.Entry) (reservation *Reservation, 
 func (r *Reservation) ReleaseFor(records []record.Record) {
 	var storedBytes int64
 	for _, item := range records {
-		storedBytes += getStoredBytes(len(item.Data))
+		storedBytes += segment.GetStoredBytes(len(item.Data))
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

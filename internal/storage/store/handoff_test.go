@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 func TestHandOffBatchesAreSequential(t *testing.T) {
@@ -66,7 +67,7 @@ func TestReservedSpaceIsKeptForItsRecords(t *testing.T) {
 		reservation.ReleaseFor(records[:1])
 		f.check(f.Put(quota.PriorityRepair, records[:1]))
 		usedBytes := f.account.GetUsedBytes()
-		if reservation.Release(); usedBytes-f.account.GetUsedBytes() != getStoredBytes(200_000) {
+		if reservation.Release(); usedBytes-f.account.GetUsedBytes() != segment.GetStoredBytes(200_000) {
 			t.Errorf("Release returned %d bytes, expected those of the third record", usedBytes-f.account.GetUsedBytes())
 		}
 	})

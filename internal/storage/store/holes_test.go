@@ -8,6 +8,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -19,10 +20,10 @@ type restoration struct {
 	isInPlace bool
 }
 
-func removeLog(f *fixture) { f.removeFile(tombstoneLogName) }
+func removeLog(f *fixture) { f.removeFile(catalog.TombstoneLogName) }
 
 func removeLastTombstone(f *fixture) {
-	f.truncateFile(tombstoneLogName, f.catalog.getLogSize()-tombstoneSize)
+	f.truncateFile(catalog.TombstoneLogName, f.catalog.GetLogSize()-catalog.TombstoneSize)
 }
 
 // start opens the store, and returns a function that reports whether it lists the punched record as intact.
@@ -52,7 +53,7 @@ func (r restoration) start(f *fixture) (isListed func() bool) {
 func TestPunchedRecordsAreNoCopies(t *testing.T) {
 	for name, plan := range map[string]restoration{
 		"holes kept":        {damage: removeLog},
-		"tombstone damaged": {damage: func(f *fixture) { f.flipByte(tombstoneLogName, f.catalog.getLogSize()-1) }, fillsHoles: true},
+		"tombstone damaged": {damage: func(f *fixture) { f.flipByte(catalog.TombstoneLogName, f.catalog.GetLogSize()-1) }, fillsHoles: true},
 		"older log":         {damage: removeLastTombstone},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -89,13 +90,13 @@ func TestLargeCopiedStoreCountsOnlyVerifiedRecords(t *testing.T) {
 		records := sortRecords(makeEqualRecords(1, 200, 100_000))
 		last := records[len(records)-1:]
 		f.putEach(records)
-		entry, owner := f.catalog.findCopy(last[0].Key)
+		entry, owner := f.catalog.FindCopy(last[0].Key)
 		f.check(f.Close())
 		f.kill()
 		for _, name := range f.listSegments() {
 			f.fs.ReplaceWithCopy(name)
 		}
-		f.applyDamage(fileDamage{kind: damageZeros, name: owner.name, start: int64(entry.offset), end: int64(entry.getExtent().end)})
+		f.applyDamage(fileDamage{kind: damageZeros, name: owner.Name, start: int64(entry.Offset), end: int64(entry.GetExtent().End)})
 		countIntact := func() int {
 			entries := f.AppendEntries(nil, record.FullRange, len(records))
 			return len(slices.DeleteFunc(entries, func(entry record.Entry) bool { return entry.Damaged }))
@@ -111,7 +112,7 @@ func TestLargeCopiedStoreCountsOnlyVerifiedRecords(t *testing.T) {
 			}
 			f.restart()
 		}
-		if readBytes := f.GetStats().ReadBytes; readBytes > 2*owner.computeFileBytes() {
+		if readBytes := f.GetStats().ReadBytes; readBytes > 2*owner.ComputeFileBytes() {
 			t.Errorf("a later Open verified %d bytes, expected only the damaged segment", readBytes)
 		}
 	})

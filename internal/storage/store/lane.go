@@ -6,6 +6,8 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 type laneID int
@@ -44,12 +46,12 @@ type laneRequest struct {
 type lane struct {
 	store *Store
 	id    laneID
-	kind  segmentKind
+	kind  segment.Kind
 	// prefillBytes is that of the lane's writers.
 	prefillBytes int64
 	// writer appends to target, and is nil without an open segment. Both belong to the request at the head of the queue.
-	writer *segmentWriter
-	target *segment
+	writer *segment.Writer
+	target *catalog.Segment
 
 	mutex sync.Mutex // protects queue
 	queue []*laneRequest
@@ -72,7 +74,7 @@ func (l *lane) submit(request *laneRequest) error {
 		l.mutex.Lock()
 	}
 	count, maxGroupBytes := 0, int64(maxArrivalGroupBytes)
-	if l.kind == kindBulk {
+	if l.kind == segment.KindBulk {
 		maxGroupBytes = maxBulkGroupBytes
 	}
 	for bytes := int64(0); count < len(l.queue) && bytes < maxGroupBytes; count++ {
@@ -84,7 +86,7 @@ func (l *lane) submit(request *laneRequest) error {
 	startedAt := l.store.runtime.Now()
 	err := l.commitGroup(group)
 	hasUpload := slices.ContainsFunc(group, func(member *laneRequest) bool { return len(member.records) > 0 && !member.isBackground })
-	if l.kind == kindBulk && !slices.ContainsFunc(group, func(member *laneRequest) bool { return !member.isBackground }) {
+	if l.kind == segment.KindBulk && !slices.ContainsFunc(group, func(member *laneRequest) bool { return !member.isBackground }) {
 		l.store.yieldToUploads(startedAt)
 	}
 
@@ -98,7 +100,7 @@ func (l *lane) submit(request *laneRequest) error {
 			l.store.account.Release(member.storedBytes)
 		}
 	} else if hasUpload {
-		err = l.store.catalog.syncEnds() // It overlaps the commit of the next group.
+		err = l.store.catalog.SyncEnds() // It overlaps the commit of the next group.
 	}
 	for _, follower := range group[1:] {
 		follower.isDone, follower.err = true, err
@@ -128,48 +130,48 @@ func (l *lane) commitGroup(group []*laneRequest) (err error) {
 
 func (l *lane) appendRecords(records []record.Record, storedBytes int64) (isFull bool, err error) {
 	s := l.store
-	if err = s.disk.checkRunning(); err == nil && l.writer == nil {
+	if err = s.disk.CheckRunning(); err == nil && l.writer == nil {
 		err = l.openSegment()
 	}
 	if err == nil {
-		err = l.writer.writeRecords(records)
+		err = l.writer.WriteRecords(records)
 	}
 	if err != nil {
 		return false, err
 	}
-	target, entries, now := l.target, l.writer.entries[len(l.writer.entries)-len(records):], s.runtime.Now()
-	s.catalog.mutex.Lock()
-	followsPause := s.compactor.recordAppend(target, now)
-	target.extend(l.writer.getEnd(), storedBytes)
-	s.catalog.mutex.Unlock()
-	s.catalog.recordEnd(int(l.id), target.salt, l.writer.getEnd())
-	s.catalog.indexDurableCopies(entries)
+	target, entries, now := l.target, l.writer.Entries[len(l.writer.Entries)-len(records):], s.runtime.Now()
+	s.catalog.Mutex.Lock()
+	followsPause := s.compactor.RecordAppend(target, now)
+	target.Extend(l.writer.GetEnd(), storedBytes)
+	s.catalog.Mutex.Unlock()
+	s.catalog.RecordEnd(int(l.id), target.Salt, l.writer.GetEnd())
+	s.catalog.IndexDurableCopies(entries)
 
-	s.catalog.mutex.Lock()
-	defer s.catalog.mutex.Unlock()
-	s.compactor.recordWrite(l.kind, storedBytes, now, followsPause)
+	s.catalog.Mutex.Lock()
+	defer s.catalog.Mutex.Unlock()
+	s.compactor.RecordWrite(l.kind, storedBytes, now, followsPause)
 	// Open scans the unsealed segments, so their size follows that of the store.
 	unitBytes := s.options.SegmentBytes
-	maxBytes := min(max(s.catalog.getIndex().getBytes()/256, unitBytes), 8*unitBytes)
-	if l.kind == kindBulk {
-		return int64(target.dataEnd) >= max(maxBytes, 4*unitBytes), nil
+	maxBytes := min(max(s.catalog.GetIndex().GetBytes()/256, unitBytes), 8*unitBytes)
+	if l.kind == segment.KindBulk {
+		return int64(target.GetDataEnd()) >= max(maxBytes, 4*unitBytes), nil
 	}
-	return target.smallBytes >= unitBytes || int64(target.dataEnd) >= max(maxBytes, 8*storedBytes), nil
+	return target.GetSmallBytes() >= unitBytes || int64(target.GetDataEnd()) >= max(maxBytes, 8*storedBytes), nil
 }
 
 func (l *lane) openSegment() error {
 	s := l.store
-	created := s.catalog.drawSegment(l.kind, edgeBytes+l.prefillBytes) // The data and the footer are each rounded up to a block.
-	file, err := s.disk.create(created.name)
+	created := s.catalog.DrawSegment(l.kind, segment.EdgeBytes+l.prefillBytes) // The data and the footer are each rounded up to a block.
+	file, err := s.disk.Create(created.Name)
 	if err != nil {
 		return err
 	}
-	if err := s.disk.syncDirectory(); err != nil {
+	if err := s.disk.SyncDirectory(); err != nil {
 		_ = file.Close() // The next Open removes the empty file.
 		return err
 	}
-	s.catalog.addOpenSegment(created, l.seal)
-	l.target, l.writer = created, &segmentWriter{disk: s.disk, file: file, segment: &created.segmentFile, prefillBytes: l.prefillBytes}
+	s.catalog.AddOpenSegment(created, l.seal)
+	l.target, l.writer = created, &segment.Writer{Disk: s.disk, File: file, Segment: &created.File, PrefillBytes: l.prefillBytes}
 	if err := s.catalog.FlushCatalog(); err != nil {
 		l.sealSegment()
 		return err
@@ -179,12 +181,12 @@ func (l *lane) openSegment() error {
 
 func (l *lane) sealSegment() {
 	s, sealed := l.store, l.target
-	s.catalog.mutex.RLock()
-	dead := sealed.dead.extents
-	s.catalog.mutex.RUnlock()
-	spans, err := l.writer.writeFooter(dead) // A failure other than a full disk is sticky, and the entries are durable anyway.
-	info, _ := l.writer.file.Stat()          // A wrong stamp only costs a verification.
-	_ = l.writer.file.Close()
+	s.catalog.Mutex.RLock()
+	dead := sealed.GetDead().Extents
+	s.catalog.Mutex.RUnlock()
+	spans, err := l.writer.WriteFooter(dead) // A failure other than a full disk is sticky, and the entries are durable anyway.
+	info, _ := l.writer.File.Stat()          // A wrong stamp only costs a verification.
+	_ = l.writer.File.Close()
 	l.target, l.writer = nil, nil
-	s.catalog.recordSeal(sealed, spans, info.ComputeStamp(), err == nil)
+	s.catalog.RecordSeal(sealed, spans, info.ComputeStamp(), err == nil)
 }

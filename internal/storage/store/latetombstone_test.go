@@ -7,11 +7,12 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 func TestCopyThatAwaitsItsTombstoneBacksNoProofOrReceipt(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-		records := makeEqualRecords(1, 2, largeRecordSize)
+		records := makeEqualRecords(1, 2, segment.LargeRecordSize)
 		f.putEach(records)
 		removal := f.Remove(getKeys(records))
 		f.sleep(time.Hour)

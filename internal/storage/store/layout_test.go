@@ -11,6 +11,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -135,12 +138,12 @@ func TestReorderingWaitsForProofsButNotForEver(t *testing.T) {
 			keys = append(keys, entry.Key)
 		}
 		startedAt, writtenBytes := w.process.Now(), w.fs.writtenBytes
-		for w.fs.writtenBytes < writtenBytes+w.storeBytes && w.process.Now().Sub(startedAt) < 2*maxBurstDuration {
+		for w.fs.writtenBytes < writtenBytes+w.storeBytes && w.process.Now().Sub(startedAt) < 2*compaction.MaxBurstDuration {
 			w.store.ReadBatch(keys, func(int, []byte) {})
-			sched.Sleep(w.process, idleTimeout/2)
+			sched.Sleep(w.process, compaction.IdleTimeout/2)
 		}
-		if elapsed := w.process.Now().Sub(startedAt); (elapsed - maxBurstDuration).Abs() > time.Minute {
-			t.Errorf("the sort ended after %v of continuous proofs, expected %v", elapsed, maxBurstDuration)
+		if elapsed := w.process.Now().Sub(startedAt); (elapsed - compaction.MaxBurstDuration).Abs() > time.Minute {
+			t.Errorf("the sort ended after %v of continuous proofs, expected %v", elapsed, compaction.MaxBurstDuration)
 		}
 	})
 }
@@ -151,7 +154,7 @@ func TestFullStoreMigratesAcrossPowerLosses(t *testing.T) {
 		runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
 			records := f.loadVersion1()
 			f.check(f.open())
-			uploads := slices.Concat(makeEqualRecords(2, 100, largeRecordSize), makeEqualRecords(3, 500, 2000))
+			uploads := slices.Concat(makeEqualRecords(2, 100, segment.LargeRecordSize), makeEqualRecords(3, 500, 2000))
 			f.putEach(uploads)
 			f.options = Options{SegmentBytes: 768 << 10}
 			f.fs.SetLimit(f.fs.GetAllocatedBytes() + 1<<20)
@@ -164,7 +167,7 @@ func TestFullStoreMigratesAcrossPowerLosses(t *testing.T) {
 			restartCount := 0
 			for ; restartCount == 0 || f.GetStats().PendingRewriteBytes > 0; restartCount++ {
 				f.restart()
-				f.sleep(idleTimeout + time.Duration(restartCount)*time.Millisecond)
+				f.sleep(compaction.IdleTimeout + time.Duration(restartCount)*time.Millisecond)
 			}
 			if restartCount < 20 {
 				t.Errorf("the migration ended after %d power losses, expected at least 20", restartCount)
@@ -172,8 +175,8 @@ func TestFullStoreMigratesAcrossPowerLosses(t *testing.T) {
 			f.sleep(time.Hour)
 			f.checkContent(slices.Concat(records, uploads))
 			checkSpace(t, f.Store, f.fs, f.capacityBytes)
-			if unsortedBytes := measureUnsortedBytes(f.Store); unsortedBytes > f.catalog.getIndex().getBytes()/2 || len(f.ListLosses()) > 0 {
-				t.Errorf("%d of %d bytes are unsorted with the losses %q, expected under half and none", unsortedBytes, f.catalog.getIndex().getBytes(), f.ListLosses())
+			if unsortedBytes := measureUnsortedBytes(f.Store); unsortedBytes > f.catalog.GetIndex().GetBytes()/2 || len(f.ListLosses()) > 0 {
+				t.Errorf("%d of %d bytes are unsorted with the losses %q, expected under half and none", unsortedBytes, f.catalog.GetIndex().GetBytes(), f.ListLosses())
 			}
 		})
 	}
@@ -186,8 +189,8 @@ func TestSortStartsWithinThePauseAfterTheLastWrite(t *testing.T) {
 			f.putEach([]record.Record{uploaded})
 			f.sleep(10 * time.Millisecond)
 		}
-		if f.sleep(idleTimeout); measureUnsortedBytes(f.Store) > 0 {
-			t.Errorf("two open segments are unsorted %v after the last write, expected a sort", idleTimeout)
+		if f.sleep(compaction.IdleTimeout); measureUnsortedBytes(f.Store) > 0 {
+			t.Errorf("two open segments are unsorted %v after the last write, expected a sort", compaction.IdleTimeout)
 		}
 	})
 }
@@ -231,7 +234,7 @@ func TestRemovalDuringSortIsReclaimed(t *testing.T) {
 				}
 				f.sleep(30 * time.Millisecond)
 				f.remove(records[firstIndex : firstIndex+400])
-				for deadline := f.process.Now().Add(idleTimeout / 2); f.GetStats().UnreclaimedBytes > 0 && f.process.Now() < deadline; {
+				for deadline := f.process.Now().Add(compaction.IdleTimeout / 2); f.GetStats().UnreclaimedBytes > 0 && f.process.Now() < deadline; {
 					f.sleep(time.Millisecond)
 				}
 				checkSpace(t, f.Store, f.fs, f.capacityBytes)
@@ -246,12 +249,12 @@ func TestRemovedCopyInUnfinishedOutputIsUnreclaimed(t *testing.T) {
 		records := makeEqualRecords(1, 20, 100_000)
 		f.putEach(records)
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
-			if operation == memfs.OperationSync && strings.HasSuffix(name, temporarySuffix) {
+			if operation == memfs.OperationSync && strings.HasSuffix(name, disk.TemporarySuffix) {
 				f.sleep(time.Minute)
 			}
 			return nil
 		})
-		f.sleep(2 * idleTimeout)
+		f.sleep(2 * compaction.IdleTimeout)
 		f.remove(records[:1])
 		if f.sleep(time.Second); f.GetStats().UnreclaimedBytes < 100_000 {
 			t.Errorf("UnreclaimedBytes = %d while a temporary file holds a removed record, expected at least 100000", f.GetStats().UnreclaimedBytes)
@@ -275,8 +278,8 @@ func TestSortWithoutSpaceIsNotPending(t *testing.T) {
 			t.Errorf("PendingRewriteBytes = %d while no file can be created, expected 0", f.GetStats().PendingRewriteBytes)
 		}
 		f.fs.SetInterceptor(nil)
-		if f.sleep(diskBudgetLifetime); measureUnsortedBytes(f.Store) > 0 {
-			t.Errorf("records are unsorted %v after space became available, expected a sort", diskBudgetLifetime)
+		if f.sleep(compaction.DiskBudgetLifetime); measureUnsortedBytes(f.Store) > 0 {
+			t.Errorf("records are unsorted %v after space became available, expected a sort", compaction.DiskBudgetLifetime)
 		}
 	})
 }
@@ -287,7 +290,7 @@ func TestCompactionWithoutHolesWaitsForTheLastStepOfAJoin(t *testing.T) {
 		finish func(f *fixture, lastStep []record.Record)
 	}{
 		{"last step", (*fixture).remove},
-		{"timeout", func(f *fixture, _ []record.Record) { f.sleep(maxJoinWait - 4*time.Minute) }},
+		{"timeout", func(f *fixture, _ []record.Record) { f.sleep(compaction.MaxJoinWait - 4*time.Minute) }},
 		{"canceled join", func(f *fixture, _ []record.Record) {
 			f.SetFutureRanges(func() record.RangeSet { return record.RangeSet{record.FullRange} })
 		}},

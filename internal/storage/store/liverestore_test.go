@@ -6,6 +6,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -48,7 +51,7 @@ func TestGapThatIsRestoredAfterItsSalvageKeepsItsRecord(t *testing.T) {
 		d.fs.SetInterceptor(rejectHoles)
 		d.remove(d.records[3:])
 		for len(listSalvageFiles(d.fs)) == 0 {
-			d.sleep(minRetryDelay)
+			d.sleep(disk.MinRetryDelay)
 		}
 		d.flipByte(d.name, 0)
 		d.sleep(settleTime)
@@ -64,7 +67,7 @@ func TestHoleEndsWithTheDataOfATruncatedSegment(t *testing.T) {
 		f.putEach(records)
 		f.check(f.FlushCatalog())
 		f.kill()
-		damage := f.applyDamage(fileDamage{kind: damageTruncation, name: f.listSegments()[0], start: 2 * (entryHeaderSize + sizeBytes)})
+		damage := f.applyDamage(fileDamage{kind: damageTruncation, name: f.listSegments()[0], start: 2 * (segment.EntryHeaderSize + sizeBytes)})
 		f.check(f.open())
 		f.resumeCopy(damage.name, damage.original)
 		f.remove(records[1:2])
@@ -89,8 +92,8 @@ func TestUncatalogedSegmentThatIsCompletedWhileOpenKeepsItsRecords(t *testing.T)
 					records := makeEqualRecords(1, 3, sizeBytes)
 					f.putEach(records)
 					f.kill()
-					damage := f.applyDamage(fileDamage{kind: damageTruncation, name: f.listSegments()[0], start: 2*(entryHeaderSize+sizeBytes) + int64(testCase.distance)})
-					f.removeFile(tombstoneLogName)
+					damage := f.applyDamage(fileDamage{kind: damageTruncation, name: f.listSegments()[0], start: 2*(segment.EntryHeaderSize+sizeBytes) + int64(testCase.distance)})
+					f.removeFile(catalog.TombstoneLogName)
 					f.fs.SetInterceptor(interceptor)
 					f.acknowledgeTwoStarts()
 					f.check(f.open())

@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -19,7 +20,7 @@ func TestLastBlockIsFreedAfterATransientOpenError(t *testing.T) {
 			f.check(f.open())
 			f.checkContent(records) // The store now has a cached handle.
 			f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
-				if _, _, isSegment := parseSegmentName(name); hasError && isSegment && operation == memfs.OperationOpen {
+				if _, _, isSegment := segment.ParseName(name); hasError && isSegment && operation == memfs.OperationOpen {
 					return syscall.EMFILE
 				}
 				return nil

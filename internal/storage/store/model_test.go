@@ -15,6 +15,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
@@ -121,7 +123,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	sizes := []int{0}
 	for range 20 + random.IntN(1200) {
 		if random.IntN(50) == 0 {
-			sizes = append(sizes, largeRecordSize-1+random.IntN(3)*random.IntN(50_000))
+			sizes = append(sizes, segment.LargeRecordSize-1+random.IntN(3)*random.IntN(50_000))
 		} else {
 			sizes = append(sizes, 8+random.IntN(5000))
 		}
@@ -148,7 +150,7 @@ func (m *model) intercept(operation memfs.Operation, name string) error {
 		}
 		return m.faultErr
 	case m.random.Float64() < m.readErrorRates[operation]:
-		if m.readErrorCount++; operation == memfs.OperationRead && name == tombstoneLogName {
+		if m.readErrorCount++; operation == memfs.OperationRead && name == catalog.TombstoneLogName {
 			if m.logErrorCount++; m.logErrorCount >= 3 {
 				m.hasLostTombstones, m.mayRestoreRemoved = true, true
 			}
@@ -221,7 +223,7 @@ func (m *model) checkRecovery(opened *Store, hadReadErrors bool) bool {
 			current.isRequired = false // The indexed copy may be a removed one, while the intact copy is unreadable.
 		}
 	}
-	m.mayRestoreRemoved = isPartial || slices.ContainsFunc(opened.catalog.segments, func(current *segment) bool { return len(current.unreadable) > 0 })
+	m.mayRestoreRemoved = isPartial || slices.ContainsFunc(opened.catalog.GetSegments(), func(current *catalog.Segment) bool { return len(current.GetUnreadable()) > 0 })
 	opened.AcknowledgeLosses()
 	return true
 }
@@ -258,7 +260,7 @@ func (m *model) runWorker() {
 			m.readBatch(selected)
 		default:
 			if m.dropsFooters {
-				m.store.compactor.requestFooterDrops()
+				m.store.compactor.RequestFooterDrops()
 			}
 			m.get(selected[0])
 			m.store.SetRanges(record.RangeSet{{Last: selected[0].Key}})

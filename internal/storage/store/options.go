@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"fmt"
+
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 const (
@@ -49,4 +51,4 @@ func (o Options) applyDefaults() (Options, error) {
 func (o Options) getMinBulkBytes() int64 { return o.SegmentBytes / 128 }
 
 // getPrefillBytes returns the most zeros that follow the entries of an open segment of small uploads.
-func (o Options) getPrefillBytes() int64 { return max(o.SegmentBytes/128, edgeBytes) }
+func (o Options) getPrefillBytes() int64 { return max(o.SegmentBytes/128, segment.EdgeBytes) }

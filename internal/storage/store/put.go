@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 const (
@@ -29,7 +30,7 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 			return fmt.Errorf("put record %s: size is %d bytes, limit %d bytes", stored.Key, len(stored.Data), record.MaxSize)
 		}
 	}
-	if err := s.disk.checkRunning(); err != nil {
+	if err := s.disk.CheckRunning(); err != nil {
 		return err
 	}
 	check := s.BeginDiskCheck()
@@ -40,7 +41,7 @@ func (s *Store) Put(priority quota.Priority, records []record.Record) error {
 	for len(missing) > 0 {
 		count, storedBytes := 0, int64(0)
 		for ; count < len(missing) && storedBytes < maxRequestBytes; count++ {
-			storedBytes += getStoredBytes(len(missing[count].Data))
+			storedBytes += segment.GetStoredBytes(len(missing[count].Data))
 		}
 		if err := s.writeBatch(priority, missing[:count], storedBytes); err != nil {
 			return fmt.Errorf("put %d records from key %s: %w", count, missing[0].Key, err)
@@ -66,13 +67,13 @@ func (s *Store) selectMissing(priority quota.Priority, records []record.Record, 
 		check.StartProbe()
 	}
 	isIntact := make([]bool, len(records))
-	if reader := s.newBatchReader(keys, checkDevice); len(reader.unread) > 0 {
+	if reader := s.newBatchReader(keys, segment.CheckDevice); len(reader.unread) > 0 {
 		timeout := sched.Forever // A repair has paid for its download, and limits its own concurrency.
 		if priority == quota.PriorityClient {
 			timeout = diskhealth.ReadQueueTimeout
 		}
 		err := s.RunRead(diskhealth.ReadDuplicate, timeout, func() {
-			if !s.disk.isStopping() { // Otherwise the write of the records fails.
+			if !s.disk.IsStopping() { // Otherwise the write of the records fails.
 				reader.visitAll(visitEach(func(index int, data []byte) { isIntact[index] = bytes.Equal(data, records[index].Data) }))
 			}
 		})
@@ -98,7 +99,7 @@ func (s *Store) writeBatch(priority quota.Priority, records []record.Record, sto
 	s.pendingWriteBytes.Add(storedBytes)
 	defer s.pendingWriteBytes.Add(-storedBytes)
 	if priority == quota.PriorityClient {
-		s.compactor.recordRequest()
+		s.compactor.RecordRequest()
 		s.uploads.addPending(1)
 		defer s.uploads.addPending(-1)
 	}
@@ -115,8 +116,8 @@ func (s *Store) chooseLane(priority quota.Priority, records []record.Record, sto
 			return laneBulk
 		}
 	}
-	hasLarge := slices.ContainsFunc(records, func(stored record.Record) bool { return len(stored.Data) >= largeRecordSize })
-	isGained := s.compactor.isGainedKey(records[0].Key)
+	hasLarge := slices.ContainsFunc(records, func(stored record.Record) bool { return len(stored.Data) >= segment.LargeRecordSize })
+	isGained := s.compactor.IsGainedKey(records[0].Key)
 	switch {
 	case isGained && isClient && !hasLarge:
 		return laneGainedSmall

@@ -9,47 +9,48 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/diskhealth"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 // RunRead is diskhealth.Monitor.RunRead. It must enclose each read that a client or a peer can cause without another limit.
 func (s *Store) RunRead(class diskhealth.ReadClass, timeout time.Duration, read func()) error {
-	return s.disk.fs.RunRead(class, timeout, read)
+	return s.disk.FS.RunRead(class, timeout, read)
 }
 
 // Get returns the checksum-verified bytes of key, which the caller owns, or an error wrapping ErrNotFound or ErrDamaged.
 // It reads a copy that is flagged as damaged again, from the device, and clears the flag if its SHA-256 is right.
 func (s *Store) Get(key record.Key) ([]byte, error) {
-	s.compactor.recordRequest()
-	return s.readRecord(key, checkCRC)
+	s.compactor.RecordRequest()
+	return s.readRecord(key, segment.CheckCRC)
 }
 
-func (s *Store) readRecord(key record.Key, level checkLevel) ([]byte, error) {
+func (s *Store) readRecord(key record.Key, level segment.CheckLevel) ([]byte, error) {
 	// Nothing pins a copy while it is read. If it is freed meanwhile, the read fails and the index tells what became of it.
 	for {
-		s.catalog.mutex.RLock()
-		entry, owner := s.catalog.findCopy(key)
-		s.catalog.mutex.RUnlock()
+		s.catalog.Mutex.RLock()
+		entry, owner := s.catalog.FindCopy(key)
+		s.catalog.Mutex.RUnlock()
 		if owner == nil {
 			return nil, ErrNotFound
 		}
-		if entry.isDamaged() {
-			level = checkHash
+		if entry.IsDamaged() {
+			level = segment.CheckHash
 		}
-		data, err := s.files.readCopy(&owner.segmentFile, entry, level)
+		data, err := s.files.ReadCopy(&owner.File, entry, level)
 		switch {
 		case err == nil:
-			if entry.isDamaged() {
-				s.catalog.setDamaged(entry, false)
+			if entry.IsDamaged() {
+				s.catalog.SetDamaged(entry, false)
 			}
-			s.catalog.setVerified(entry)
+			s.catalog.SetVerified(entry)
 			return data, nil
 		case diskhealth.IsResourceShortage(err):
 			return nil, fmt.Errorf("read record %s: %w", key, err)
-		case s.catalog.setDamaged(entry, true):
+		case s.catalog.SetDamaged(entry, true):
 			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-				s.disk.fs.Fail(fmt.Errorf("%s is missing or truncated: %w", owner.name, err))
+				s.disk.FS.Fail(fmt.Errorf("%s is missing or truncated: %w", owner.Name, err))
 			}
-			return nil, fmt.Errorf("%w: key %s in %s at offset %d: %w", ErrDamaged, key, owner.name, entry.offset, err)
+			return nil, fmt.Errorf("%w: key %s in %s at offset %d: %w", ErrDamaged, key, owner.Name, entry.Offset, err)
 		}
 	}
 }

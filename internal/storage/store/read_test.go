@@ -10,19 +10,20 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
 	runWithStore(t, Options{}, 1<<30, func(f *fixture) {
 		var kept, removed []record.Record
-		records := sortRecords(makeEqualRecords(1, 4*bufferSize/1000, 1000))
+		records := sortRecords(makeEqualRecords(1, 4*segment.BufferSize/1000, 1000))
 		for index := 0; index+1 < len(records); index += 2 {
 			kept, removed = append(kept, records[index]), append(removed, records[index+1])
 		}
 		f.check(f.Put(quota.PriorityRepair, records))
 		lastKey, visitCount := kept[len(kept)-1].Key, 0
-		initial, _ := f.catalog.findCopy(lastKey)
+		initial, _ := f.catalog.FindCopy(lastKey)
 		f.ReadChunks(getKeys(kept), func(indexes []int, contents [][]byte) bool {
 			if visitCount == 0 { // No block holds only removed records, so the store must rewrite the others.
 				f.check(f.Remove(getKeys(removed)).Commit())
@@ -35,7 +36,7 @@ func TestReadChunksFollowsRecordsThatMoveBetweenChunks(t *testing.T) {
 			}
 			return true
 		})
-		if f.catalog.isIndexed(initial) {
+		if f.catalog.IsIndexed(initial) {
 			t.Error("the last record is still at its initial location, expected a rewrite")
 		}
 		if visitCount != len(kept) {
@@ -74,7 +75,7 @@ func TestLargeBatchesTakeTurnsByWholeBuffers(t *testing.T) {
 			f.sleep(time.Second)
 			return false
 		})
-		if readBytes = f.GetStats().ReadBytes - readBytes; visitCount != 1 || readBytes <= streamBufferSize || readBytes > 2*streamBufferSize {
+		if readBytes = f.GetStats().ReadBytes - readBytes; visitCount != 1 || readBytes <= segment.StreamBufferSize || readBytes > 2*segment.StreamBufferSize {
 			t.Errorf("a stopped batch had %d visits and read %d bytes, expected 1 visit and two buffers", visitCount, readBytes)
 		}
 	})
@@ -84,7 +85,7 @@ func TestLargeBatchesTakeTurnsByWholeBuffers(t *testing.T) {
 type recordingFS struct {
 	vfs.FS
 	runtime                       sched.Runtime
-	reads                         []extent
+	reads                         []segment.Extent
 	runningCount, overlappedCount int
 }
 
@@ -99,7 +100,7 @@ func (r *recordingFS) Open(name string) (vfs.File, error) {
 }
 
 func (f recordingFile) ReadUncached(buffer []byte, offset int64) (int, error) {
-	f.fs.reads = append(f.fs.reads, extent{uint32(offset), uint32(offset) + uint32(len(buffer))})
+	f.fs.reads = append(f.fs.reads, segment.Extent{Start: uint32(offset), End: uint32(offset) + uint32(len(buffer))})
 	f.fs.overlappedCount += f.fs.runningCount
 	f.fs.runningCount++
 	sched.Sleep(f.fs.runtime, 10*time.Millisecond)
@@ -117,7 +118,7 @@ func TestDirectReadsAreConsecutiveAndQueued(t *testing.T) {
 		visitCount := 0
 		opened.ReadChunks(getKeys(records), visitEach(func(int, []byte) { visitCount++ }))
 		for index, read := range recorder.reads[1:] {
-			if previous := recorder.reads[index]; read.start != previous.end {
+			if previous := recorder.reads[index]; read.Start != previous.End {
 				t.Errorf("the read of %v follows that of %v, expected consecutive blocks", read, previous)
 			}
 		}
@@ -130,9 +131,9 @@ func TestDirectReadsAreConsecutiveAndQueued(t *testing.T) {
 
 // The pooled buffers still hold the bytes of the previous batch, which must not pass for a read.
 func TestUnreadableBlockBetweenChunksIsNotProved(t *testing.T) {
-	const entrySize = entryHeaderSize + 200_000
+	const entrySize = segment.EntryHeaderSize + 200_000
 	runWithStore(t, Options{ArrivalOrder: true, SegmentBytes: maxSegmentBytes}, 1<<30, func(f *fixture) {
-		records := sortRecords(makeEqualRecords(1, 60, entrySize-entryHeaderSize))
+		records := sortRecords(makeEqualRecords(1, 60, entrySize-segment.EntryHeaderSize))
 		f.check(f.Put(quota.PriorityRepair, records))
 		for _, expected := range []int{len(records), len(records) - 2} {
 			visitCount := 0
@@ -140,7 +141,7 @@ func TestUnreadableBlockBetweenChunksIsNotProved(t *testing.T) {
 			if visitCount != expected {
 				t.Errorf("ReadChunks visited %d records, expected %d", visitCount, expected)
 			}
-			f.fs.SetBlockUnreadable(f.listSegments()[0], streamBufferSize/entrySize*entrySize, true)
+			f.fs.SetBlockUnreadable(f.listSegments()[0], segment.StreamBufferSize/entrySize*entrySize, true)
 		}
 	})
 }

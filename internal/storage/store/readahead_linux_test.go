@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 func measureCachedBytes(t *testing.T, s *Store) (cachedBytes int) {
@@ -30,7 +31,7 @@ func TestDiskReadsEndWithTheRequestedRecords(t *testing.T) {
 	}
 	s.ReadBatch(getKeys(records[:batchCount]), func(int, []byte) {})
 	batchBytes := measureCachedBytes(t, s)
-	if limit := batchCount*(entryHeaderSize+recordSize) + unix.Getpagesize(); batchBytes > limit {
+	if limit := batchCount*(segment.EntryHeaderSize+recordSize) + unix.Getpagesize(); batchBytes > limit {
 		t.Errorf("a batch read %d bytes from the disk, expected at most %d", batchBytes, limit)
 	}
 	requireNoError(t, s.ReadPart(records[batchCount+1].Key, 0, make([]byte, 1000)))

@@ -9,6 +9,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/recovery"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -24,7 +27,9 @@ func (f *fixture) runWithReadErrors(isFailing func(name string) bool, action fun
 	f.fs.SetInterceptor(nil)
 }
 
-func isTombstoneLog(name string) bool { return name == tombstoneLogName || name == mirrorName }
+func isTombstoneLog(name string) bool {
+	return name == catalog.TombstoneLogName || name == catalog.MirrorName
+}
 
 func TestUnreadableTombstonesDestroyNoLiveCopy(t *testing.T) {
 	for name, isPutBeforeStart := range map[string]bool{"stored again before the start": true, "stored again after the start": false} {
@@ -74,7 +79,7 @@ func TestUnreadableDuplicateIsKept(t *testing.T) {
 				f.check(f.Put(quota.PriorityRepair, records))
 				f.check(f.Close())
 				names, readCounts := f.listSegments(), map[string]int{}
-				f.flipByte(names[damagedIndex], entryHeaderSize)
+				f.flipByte(names[damagedIndex], segment.EntryHeaderSize)
 				original := f.fs.Clone()
 				unopened := newStore(f.process, f.fs, f.account, f.Store.options)
 				countRead := func(name string) bool {
@@ -82,7 +87,7 @@ func TestUnreadableDuplicateIsKept(t *testing.T) {
 					return false
 				}
 				f.runWithReadErrors(countRead, func() {
-					_, err := unopened.recovery.loadReadOnly(names)
+					_, err := unopened.recovery.LoadReadOnly(names)
 					f.check(err)
 				})
 				f.fs = original
@@ -105,7 +110,7 @@ func TestCopyIsReadAgainAfterTransientError(t *testing.T) {
 		"VerifyBatch": func(f *fixture, records []record.Record) { f.VerifyBatch(getKeys(records)) },
 	} {
 		runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-			records := makeRecords(1, 100, 2*bufferSize)
+			records := makeRecords(1, 100, 2*segment.BufferSize)
 			f.putEach(records)
 			f.runWithReadErrors(func(string) bool { return true }, func() { read(f, records) })
 			flaggedCount := f.GetStats().DamagedCount
@@ -118,7 +123,7 @@ func TestCopyIsReadAgainAfterTransientError(t *testing.T) {
 }
 
 func TestVerifyBatchFindsWrongHashBehindValidChecksum(t *testing.T) {
-	for _, size := range []int{100, 2 * bufferSize} {
+	for _, size := range []int{100, 2 * segment.BufferSize} {
 		runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 			records := makeEqualRecords(1, 2, size)
 			f.putEach([]record.Record{{Key: records[0].Key, Data: records[1].Data}, records[1]})
@@ -146,10 +151,10 @@ func TestStoreOpensWhileAnotherProgramChangesAFile(t *testing.T) {
 				runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 					records := makeEqualRecords(1, 10, 1000)
 					f.putEach(records)
-					f.sleep(2 * catalogInterval)
+					f.sleep(2 * catalog.CatalogInterval)
 					name := f.listSegments()[0]
 					if isLog {
-						name = tombstoneLogName
+						name = catalog.TombstoneLogName
 					}
 					f.kill()
 					operationCount = 0
@@ -190,14 +195,14 @@ func TestPermanentlyUnreadableDataLeavesNothingToWaitFor(t *testing.T) {
 		})
 		f.remove(records[:2])
 		f.restart()
-		if f.sleep(transientErrorTimeout - time.Minute); !f.IsRecoveringData() {
-			t.Errorf("IsRecoveringData = false within %v, expected true", transientErrorTimeout)
+		if f.sleep(recovery.TransientErrorTimeout - time.Minute); !f.IsRecoveringData() {
+			t.Errorf("IsRecoveringData = false within %v, expected true", recovery.TransientErrorTimeout)
 		}
-		if f.sleep(transientErrorTimeout); f.IsRecoveringData() || !f.HasUnreadableData() || f.GetStats().UnreclaimedBytes > 0 {
+		if f.sleep(recovery.TransientErrorTimeout); f.IsRecoveringData() || !f.HasUnreadableData() || f.GetStats().UnreclaimedBytes > 0 {
 			t.Errorf("IsRecoveringData = %t, HasUnreadableData = %t and stats = %+v, expected false, true and nothing unreclaimed", f.IsRecoveringData(), f.HasUnreadableData(), f.GetStats())
 		}
 		f.fs.SetInterceptor(nil)
-		f.sleep(maxReloadDelay)
+		f.sleep(recovery.MaxReloadDelay)
 		f.checkContent(records[2:])
 	})
 }
@@ -207,7 +212,7 @@ func TestDamagedCopyPostponesRewritesWithoutHoles(t *testing.T) {
 		records := makeEqualRecords(1, 20, 100_000)
 		f.reopenWithoutHoles()
 		f.putEach(records)
-		f.flipByte(f.listSegments()[0], entryHeaderSize)
+		f.flipByte(f.listSegments()[0], segment.EntryHeaderSize)
 		f.countReadable(records[:1])
 		f.remove(records[19:])
 		usedBytes := f.account.GetUsedBytes()

@@ -9,13 +9,15 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 func TestDamagedByteLosesOnlyItsRecord(t *testing.T) {
 	t.Parallel()
-	const recordCount, recordSize = 2*footerItemsPerBlock + 1, 20
-	const dataEnd = recordCount * (entryHeaderSize + recordSize)
+	const recordCount, recordSize = 2*segment.FooterItemsPerBlock + 1, 20
+	const dataEnd = recordCount * (segment.EntryHeaderSize + recordSize)
 	for _, isSealed := range []bool{false, true} {
 		runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 			records := makeEqualRecords(1, recordCount, recordSize)
@@ -50,7 +52,7 @@ func TestTruncatedOrMissingSegmentLosesOnlyItsRecords(t *testing.T) {
 		name := f.listSegments()[0]
 		f.restart()
 		f.putEach(second)
-		f.modifyFile(name, func(file vfs.File) error { return file.Truncate(5*(entryHeaderSize+1000) + 500) })
+		f.modifyFile(name, func(file vfs.File) error { return file.Truncate(5*(segment.EntryHeaderSize+1000) + 500) })
 		f.restart()
 		f.checkContent(slices.Concat(first[:5], second))
 		f.kill()
@@ -67,7 +69,7 @@ func TestEntriesInsideRecordBytesAreNotRecovered(t *testing.T) {
 		name := f.listSegments()[0]
 		content, err := vfs.ReadFile(f.fs, name)
 		f.check(err)
-		content = content[:len(removed)*(entryHeaderSize+100)] // Zeros follow.
+		content = content[:len(removed)*(segment.EntryHeaderSize+100)] // Zeros follow.
 		kept := makeEqualRecords(2, 1, 100)
 		f.putEach(append([]record.Record{record.New(content)}, kept...))
 		f.remove(removed)
@@ -82,9 +84,9 @@ func TestDamagedTombstoneAffectsOnlyItsRecord(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		records := makeEqualRecords(1, 6, 100)
 		f.putEach(records)
-		firstOffset := f.catalog.getLogSize()
+		firstOffset := f.catalog.GetLogSize()
 		f.remove([]record.Record{records[0], records[2], records[4]})
-		f.flipByte(tombstoneLogName, firstOffset+tombstoneSize+17)
+		f.flipByte(catalog.TombstoneLogName, firstOffset+catalog.TombstoneSize+17)
 		f.restart()
 		f.checkContent([]record.Record{records[1], records[2], records[3], records[5]})
 	})
@@ -131,7 +133,7 @@ func TestSealedSegmentOpensWithoutScan(t *testing.T) {
 func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 	t.Parallel()
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-		records := makeEqualRecords(1, 3*minCheckpointBytes/tombstoneSize, 8)
+		records := makeEqualRecords(1, 3*catalog.MinCheckpointBytes/catalog.TombstoneSize, 8)
 		f.putEach(records)
 		records = sortRecords(records)
 		removed, kept := records[:len(records)/2], records[len(records)/2:]
@@ -144,8 +146,8 @@ func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 		})
 		f.remove(removed)
 		uncommittedCount := len(snapshots)
-		if f.sleep(settleTime); f.catalog.getLogSize() != tombstoneSize*int64(2+2*len(f.catalog.segments)) {
-			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog, the stamps and the generation", f.catalog.getLogSize())
+		if f.sleep(settleTime); f.catalog.GetLogSize() != catalog.TombstoneSize*int64(2+2*len(f.catalog.GetSegments())) {
+			t.Errorf("log has %d bytes, expected a checkpoint to leave only the catalog, the stamps and the generation", f.catalog.GetLogSize())
 		}
 		for index, snapshot := range snapshots {
 			for attempt := range 40 {
@@ -170,7 +172,7 @@ func TestRemovalSurvivesCrashAtEverySync(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		f.kill()
-		f.check(f.fs.Rename(formatMarkerName(formatVersion), "store/format-99"))
+		f.check(f.fs.Rename(catalog.FormatMarkerName(catalog.FormatVersion), "store/format-99"))
 		for _, err := range []error{f.open(), ListIntactKeys(f.fs, nil)} {
 			if err == nil || !strings.Contains(err.Error(), "format version 99") {
 				t.Errorf("error = %v, expected one that names format version 99", err)

@@ -11,6 +11,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
 )
 
 // fullCapacityBytes has a ballast of 2 MiB.
@@ -61,7 +64,7 @@ func (f *fixture) pruneConcurrently(records []record.Record, beforeCommit func()
 
 // checkFootersKept fails the test if the store has requested footer drops since the latest removal. The reserve alone must suffice.
 func (f *fixture) checkFootersKept() {
-	if f.compactor.hasRequestedFooterDrops() {
+	if f.compactor.HasRequestedFooterDrops() {
 		f.t.Error("the store has dropped footers, expected its reserve to suffice")
 	}
 }
@@ -133,7 +136,7 @@ func TestBlockedCompactionIsReportedUntilItSucceeds(t *testing.T) {
 			t.Errorf("CheckReclamation = %v without any space, expected ErrFull", f.CheckReclamation())
 		}
 		f.fs.SetLimit(fullCapacityBytes)
-		if f.sleep(2 * maxRetryDelay); f.CheckReclamation() != nil {
+		if f.sleep(2 * disk.MaxRetryDelay); f.CheckReclamation() != nil {
 			t.Errorf("CheckReclamation = %v with space, expected nil", f.CheckReclamation())
 		}
 	})
@@ -149,9 +152,9 @@ func TestShortSpaceGoesToOneSegment(t *testing.T) {
 		keys := getKeys(sorted[:8000])
 		space, err := f.ReserveRemoval(keys, computeTestLogBytes)
 		f.check(err)
-		_, expected := f.catalog.findCopy(records[20_001].Key)
+		_, expected := f.catalog.FindCopy(records[20_001].Key)
 		for index, key := range keys {
-			if _, owner := f.catalog.findCopy(key); space.IsSelected[index] != (owner == expected) {
+			if _, owner := f.catalog.FindCopy(key); space.IsSelected[index] != (owner == expected) {
 				t.Errorf("IsSelected[%d] = %t, expected the keys of the only segment with dead bytes", index, space.IsSelected[index])
 				return
 			}
@@ -165,7 +168,7 @@ func TestPruningOfTinyRecordsGainsSpace(t *testing.T) {
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 120_000, 100))
 		f.fillFilesystem()
-		f.consumeSpare(3 * minCompactionBytes)
+		f.consumeSpare(3 * compaction.MinCompactionBytes)
 		if remainingCount := f.pruneConcurrently(records[:24_000], f.checkFootersKept); remainingCount > 0 {
 			t.Errorf("%d surplus records remain, expected 0", remainingCount)
 		}
@@ -178,7 +181,7 @@ func TestThinSurplusIsPrunedOnAFullFilesystem(t *testing.T) {
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 200_000, 100))
 		f.fillFilesystem()
-		f.consumeSpare(3 * minCompactionBytes)
+		f.consumeSpare(3 * compaction.MinCompactionBytes)
 		if remainingCount := f.pruneConcurrently(records[:len(records)/40], f.checkFootersKept); remainingCount > 0 {
 			t.Errorf("%d surplus records remain, expected 0", remainingCount)
 		}
@@ -216,11 +219,11 @@ func TestShortSpaceDropsObsoleteTombstones(t *testing.T) {
 			f.remove(single)
 		}
 		f.sleep(settleTime)
-		previousBytes := f.catalog.getLogSize()
+		previousBytes := f.catalog.GetLogSize()
 		f.check(f.account.Reserve(quota.PriorityReserve, f.account.GetAvailableBytes(quota.PriorityReserve)))
 		_, err := f.ReserveRemoval(getKeys(sorted[2000:3000]), computeTestLogBytes)
-		if f.sleep(settleTime); err != nil || f.catalog.getLogSize() > previousBytes-minCheckpointBytes {
-			t.Errorf("ReserveRemoval = %v, and the log has %d of %d bytes, expected nil and a rewritten log", err, f.catalog.getLogSize(), previousBytes)
+		if f.sleep(settleTime); err != nil || f.catalog.GetLogSize() > previousBytes-catalog.MinCheckpointBytes {
+			t.Errorf("ReserveRemoval = %v, and the log has %d of %d bytes, expected nil and a rewritten log", err, f.catalog.GetLogSize(), previousBytes)
 		}
 	})
 }
@@ -228,7 +231,7 @@ func TestShortSpaceDropsObsoleteTombstones(t *testing.T) {
 func TestRemovalsWhoseSpaceWasTakenAreNotConfirmed(t *testing.T) {
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		keys := getKeys(f.putUnsorted(makeEqualRecords(1, 2000, 100)))
-		spaces := make([]*RemovalSpace, 16)
+		spaces := make([]*compaction.RemovalSpace, 16)
 		for index := range spaces {
 			var err error
 			spaces[index], err = f.ReserveRemoval(keys, computeTestLogBytes)
@@ -238,10 +241,10 @@ func TestRemovalsWhoseSpaceWasTakenAreNotConfirmed(t *testing.T) {
 		var confirmedBytes int64
 		for _, space := range spaces {
 			if space.Confirm() == nil {
-				confirmedBytes += space.costBytes
+				confirmedBytes += space.GetCostBytes()
 			}
 		}
-		if maxBytes := f.account.MeasureSpare().TotalBytes - minCompactionBytes; confirmedBytes == 0 || confirmedBytes > maxBytes {
+		if maxBytes := f.account.MeasureSpare().TotalBytes - compaction.MinCompactionBytes; confirmedBytes == 0 || confirmedBytes > maxBytes {
 			t.Errorf("removals of %d bytes are confirmed, expected 1 to %d", confirmedBytes, maxBytes)
 		}
 	})

@@ -13,6 +13,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/recovery"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -113,7 +116,7 @@ func (r *restorationRun) putRecords(records []record.Record) {
 func (r *restorationRun) addRecords() {
 	sizes := make([]int, 1+r.random.IntN(80))
 	for index := range sizes {
-		sizes[index] = 8 + r.random.IntN([]int{200, 5000, 5000, 20_000, 2 * largeRecordSize}[r.random.IntN(5)])
+		sizes[index] = 8 + r.random.IntN([]int{200, 5000, 5000, 20_000, 2 * segment.LargeRecordSize}[r.random.IntN(5)])
 	}
 	added := makeRecords(r.random.Uint64(), sizes...)
 	r.putRecords(added)
@@ -192,7 +195,7 @@ func (r *restorationRun) checkRestoration() {
 	damageRate := r.random.IntN(4)
 	names := slices.DeleteFunc(r.listSegments(), func(string) bool { return r.random.IntN(3) >= damageRate })
 	if damageRate == 0 || r.random.IntN(2) == 0 {
-		names = append(names, tombstoneLogName)
+		names = append(names, catalog.TombstoneLogName)
 	}
 	r.fs.SetInterceptor(nil)
 	damages := r.damageFiles(names)
@@ -202,10 +205,10 @@ func (r *restorationRun) checkRestoration() {
 	}
 	r.unopenableNames = nil
 	isInPlace = isInPlace && !slices.ContainsFunc(damages, func(damage fileDamage) bool {
-		return damage.name == tombstoneLogName && damage.kind <= damageZeros
+		return damage.name == catalog.TombstoneLogName && damage.kind <= damageZeros
 	})
 	for _, damage := range damages {
-		if damage.name != tombstoneLogName {
+		if damage.name != catalog.TombstoneLogName {
 			r.restoreFile(damage, isInPlace)
 		} else if r.random.IntN(3) > 0 {
 			r.restoreFile(damage, false)
@@ -272,7 +275,7 @@ func TestTornGapYieldsNoTombstone(t *testing.T) {
 		records := makeEqualRecords(1, 20, 30_000)
 		f.check(f.Put(quota.PriorityRepair, records))
 		f.kill()
-		f.removeFile(endsName) // No end covers a torn write.
+		f.removeFile(catalog.EndsName) // No end covers a torn write.
 		damage := f.applyDamage(fileDamage{kind: damageHole, name: f.listSegments()[0], start: 140_000, end: 440_000})
 		f.check(f.open())
 		f.checkLoss("hole after the cataloged end", false)
@@ -297,22 +300,22 @@ func checkCachedFooterOfTruncatedFile(t *testing.T, isCataloged bool) {
 		records := makeRecords(1, 15_000, 100)
 		f.putEach(records[:1])
 		f.putEach(records[1:])
-		entry, owner := f.catalog.findCopy(records[1].Key)
-		logSize := f.catalog.getLogSize()
+		entry, owner := f.catalog.FindCopy(records[1].Key)
+		logSize := f.catalog.GetLogSize()
 		f.check(f.Close())
 		if f.kill(); !isCataloged {
-			f.truncateFile(tombstoneLogName, logSize)
-			f.removeFile(endsName)
+			f.truncateFile(catalog.TombstoneLogName, logSize)
+			f.removeFile(catalog.EndsName)
 		}
-		damage := f.applyDamage(fileDamage{kind: damageTruncation, name: owner.name, start: int64(entry.offset)})
+		damage := f.applyDamage(fileDamage{kind: damageTruncation, name: owner.Name, start: int64(entry.Offset)})
 		f.check(f.open())
 		f.AcknowledgeLosses()
 		added := makeEqualRecords(2, 100, 10_000)
 		f.putEach(added)
 		f.sleep(settleTime)
-		f.check(f.recovery.cacheFooters(testCapacityBytes))
+		f.check(f.recovery.CacheFooters(testCapacityBytes))
 		f.kill()
-		f.readFile(footerCacheName)
+		f.readFile(recovery.FooterCacheName)
 		f.restoreFile(damage, false)
 		f.check(f.open())
 		f.checkContent(append(records, added...))
@@ -325,12 +328,12 @@ func TestVersion2IsUpgraded(t *testing.T) {
 		f.putEach(records)
 		f.remove(records[:3])
 		f.kill()
-		f.check(f.fs.Rename(formatMarkerName(formatVersion), formatMarkerName(gaplessVersion))) // Without a recovery, both versions write the same bytes.
+		f.check(f.fs.Rename(catalog.FormatMarkerName(catalog.FormatVersion), catalog.FormatMarkerName(catalog.GaplessVersion))) // Without a recovery, both versions write the same bytes.
 		f.check(f.open())
 		f.checkLoss("upgrade", false)
 		f.checkContent(records[3:])
-		if names, err := listDirectory(f.fs); findFormatVersion(names) != formatVersion || slices.Contains(names, formatMarkerName(gaplessVersion)) {
-			t.Errorf("the directory has %q with the error %v, expected only the marker of version %d", names, err, formatVersion)
+		if names, err := catalog.ListDirectory(f.fs); catalog.FindFormatVersion(names) != catalog.FormatVersion || slices.Contains(names, catalog.FormatMarkerName(catalog.GaplessVersion)) {
+			t.Errorf("the directory has %q with the error %v, expected only the marker of version %d", names, err, catalog.FormatVersion)
 		}
 	})
 }

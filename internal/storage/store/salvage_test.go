@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,14 +16,18 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/recovery"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 func listSalvageFiles(filesystem vfs.FS) []string {
-	names, err := listDirectory(filesystem)
+	names, err := catalog.ListDirectory(filesystem)
 	panicOnError(err)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasPrefix(name, salvagePrefix) || strings.HasSuffix(name, temporarySuffix)
+		return !strings.HasPrefix(name, recovery.SalvagePrefix) || strings.HasSuffix(name, disk.TemporarySuffix)
 	})
 }
 
@@ -44,10 +49,10 @@ func (f *fixture) assembleSegment(name string, sizeBytes int) []byte {
 	if copy(content, remainder); !errors.Is(err, fs.ErrNotExist) {
 		f.check(err)
 	}
-	owner, _, _ := parseSegmentName(name)
+	owner, _, _ := segment.ParseName(name)
 	for _, salvageName := range listSalvageFiles(f.fs) {
 		for encoded := f.readFile(salvageName); len(encoded) > 0 && strings.Contains(salvageName, fmt.Sprintf("-%016x-", owner)); {
-			offset, length := byteOrder.Uint32(encoded), byteOrder.Uint32(encoded[4:])
+			offset, length := binary.LittleEndian.Uint32(encoded), binary.LittleEndian.Uint32(encoded[4:])
 			copy(content[offset:], encoded[8:8+length])
 			encoded = encoded[8+length:]
 		}
@@ -183,15 +188,15 @@ func TestTornTailOfVersion1IsFreed(t *testing.T) {
 	for name, isDamaged := range map[string]bool{"torn entry": false, "damaged entry": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-				records, owner := f.loadVersion1(), salt(1)
+				records, owner := f.loadVersion1(), segment.Salt(1)
 				var content []byte
 				for _, stored := range makeEqualRecords(2, 2, 10_000) {
-					content, records = append(owner.appendEntryHeader(content, uint32(len(content)), stored), stored.Data...), append(records, stored)
+					content, records = append(owner.AppendEntryHeader(content, uint32(len(content)), stored), stored.Data...), append(records, stored)
 				}
 				if content[len(content)-1] ^= 1; !isDamaged {
 					content = content[:len(content)-1000]
 				}
-				f.check(vfs.ReplaceFile(f.fs, formatSegmentName(owner, kindArrival), content))
+				f.check(vfs.ReplaceFile(f.fs, segment.FormatName(owner, segment.KindArrival), content))
 				f.check(f.open())
 				f.checkLoss("upgrade", isDamaged)
 				f.checkContent(records[:len(records)-1])
@@ -225,9 +230,9 @@ func (r *restorationRun) checkResumption() {
 		}
 		start := r.random.Int64N(size)
 		if r.random.IntN(2) == 0 { // The previous process knows the boundaries of the entries.
-			r.catalog.scanIndex(record.FullRange, func(entry *indexEntry) bool {
-				if r.catalog.getSegment(entry.segment).name == name {
-					start = int64(entry.offset)
+			r.catalog.ScanIndex(record.FullRange, func(entry *segment.Entry) bool {
+				if r.catalog.GetSegment(entry.Segment).Name == name {
+					start = int64(entry.Offset)
 				}
 				return r.random.IntN(10) > 0
 			})
@@ -306,8 +311,8 @@ func TestUnreadableGapFailsTheScan(t *testing.T) {
 	runWithDamagedSegment(t, func(d damagedSegment) {
 		d.fs.SetBlockUnreadable(d.name, 100_000, true)
 		d.fs.DropPageCache()
-		if err := d.Store.recovery.checkLostData(d.catalog.segments[0]); !errors.Is(err, errUnreadableGap) {
-			t.Errorf("the scan returned %v, expected %v", err, errUnreadableGap)
+		if err := d.Store.recovery.CheckLostData(d.catalog.GetSegments()[0]); !errors.Is(err, recovery.ErrUnreadableGap) {
+			t.Errorf("the scan returned %v, expected %v", err, recovery.ErrUnreadableGap)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -90,7 +91,7 @@ func (*seekFS) CheckDeviceReads() error { return nil }
 func (s *seekFS) CanPunchHoles() bool { return s.canPunchHoles }
 
 func (s *seekFS) Create(name string) (vfs.File, error) {
-	if err := createEmptyFile(s.FS, name); err != nil {
+	if err := disk.CreateEmptyFile(s.FS, name); err != nil {
 		return nil, err
 	}
 	info, err := s.FS.Stat(name)

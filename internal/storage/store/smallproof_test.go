@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -18,10 +19,10 @@ func TestSortPausesForSmallProofsButNotForReceipts(t *testing.T) {
 			const readCount = 30
 			for index := range readCount {
 				testCase.read(s.Store, getKeys(s.records[index:index+1]), func([]int, [][]byte) bool { return true })
-				s.sleep(idleTimeout / 20)
+				s.sleep(compaction.IdleTimeout / 20)
 			}
-			if actual := s.GetStats().WrittenBytes - initialBytes; actual <= moveSyncBytes*5/4 != testCase.shouldPause {
-				t.Errorf("the sort wrote %d bytes during %d %s, in steps of %d, expected a pause: %t", actual, readCount, name, moveSyncBytes, testCase.shouldPause)
+			if actual := s.GetStats().WrittenBytes - initialBytes; actual <= compaction.MoveSyncBytes*5/4 != testCase.shouldPause {
+				t.Errorf("the sort wrote %d bytes during %d %s, in steps of %d, expected a pause: %t", actual, readCount, name, compaction.MoveSyncBytes, testCase.shouldPause)
 			}
 		})
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -45,13 +47,13 @@ func TestRestartAfterHolesVerifiesNoSegment(t *testing.T) {
 			f.BeginStop()
 			f.check(f.FinishStop())
 		},
-		"crash": func(f *fixture) { f.sleep(2 * catalogInterval) },
+		"crash": func(f *fixture) { f.sleep(2 * catalog.CatalogInterval) },
 	} {
 		runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
-			records := makeEqualRecords(1, 8, largeRecordSize)
+			records := makeEqualRecords(1, 8, segment.LargeRecordSize)
 			f.putEach(records)
 			f.lanes[laneClientLarge].seal()
-			f.sleep(2 * catalogInterval)
+			f.sleep(2 * catalog.CatalogInterval)
 			f.remove(records[:1])
 			f.sleep(time.Second)
 			prepareExit(f)

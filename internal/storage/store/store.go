@@ -1,12 +1,11 @@
 // Package store keeps records in append-only segment files, with a sorted index in memory. docs/storage.md gives the format.
 //
+// This package writes and reads records, and assembles the others. Each of those imports only the ones before it:
+// disk, segment, index, catalog, recovery and compaction. Other code imports only this package.
+//
 // Invariants:
 //   - The index holds only durable copies, so a Put that finds an intact copy has nothing to wait for.
-//   - Every data byte of a segment belongs to an indexed entry, to a pending removal, to a tombstone, or to a gap.
-//   - Space is freed only under a durable tombstone, in a torn write, or in a gap that a salvage file has. A tombstone names a segment and offsets, never a key.
-//   - Only a committed removal or another durable copy yields a tombstone. What a scan fails to find never does.
-//   - A copy that another replaces gets its tombstone only once the other is durable.
-//   - A footer is written only after the entries that it lists are durable.
+//   - A read behind a proof or a receipt bypasses the page cache.
 package store
 
 import (
@@ -22,6 +21,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/recovery"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 var (
@@ -31,7 +35,7 @@ var (
 	ErrDamaged = errors.New("stored record is damaged")
 	// ErrFailed reports that a modification in the data directory failed, or that a file in use was lost.
 	// The store then only reads, until it is opened again.
-	ErrFailed = errStoreFailed
+	ErrFailed = disk.ErrFailed
 )
 
 // Stats is a snapshot of a store's counters.
@@ -55,6 +59,13 @@ type Stats struct {
 	// Failure wraps ErrFailed. It is sticky, except while a write or fsync is only hung.
 	Failure error
 }
+
+type (
+	// Removal is the result of Remove.
+	Removal = compaction.Removal
+	// RemovalSpace is the result of ReserveRemoval.
+	RemovalSpace = compaction.RemovalSpace
+)
 
 // catalogMethods are the methods of a Store that [catalog.Catalog] implements and documents.
 type catalogMethods interface {
@@ -100,12 +111,12 @@ type Store struct {
 	runtime   sched.Runtime
 	account   *quota.Account
 	options   Options
-	disk      *disk
-	files     *fileCache
-	catalog   *Catalog
-	recovery  *Recovery
-	compactor *Compactor
-	signals   Signals
+	disk      *disk.Disk
+	files     *segment.FileCache
+	catalog   *catalog.Catalog
+	recovery  *recovery.Recovery
+	compactor *compaction.Compactor
+	signals   catalog.Signals
 	tasks     *sched.TaskGroup
 
 	lanes [laneCount]lane
@@ -124,22 +135,22 @@ type Store struct {
 func newStore(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Options) *Store {
 	s := &Store{
 		runtime: runtime, account: account, options: options,
-		signals:     Signals{Reclaim: runtime.NewSignal(), Rewrite: runtime.NewSignal(), Catalog: runtime.NewSignal()},
+		signals:     catalog.Signals{Reclaim: runtime.NewSignal(), Rewrite: runtime.NewSignal(), Catalog: runtime.NewSignal()},
 		tasks:       sched.NewTaskGroup(runtime, 5),
 		streamMutex: sched.NewMutex(runtime), directSlots: sched.NewSemaphore(runtime, directQueueDepth),
 	}
-	s.disk = newDisk(runtime, fs, account, s.signals.Reclaim)
-	s.files = newFileCache(s.disk, options.MaxOpenFiles)
-	s.catalog = newCatalog(runtime, s.disk, account, s.signals, catalogOptions{SyncEnds: *options.SyncEnds, MinGeneration: options.MinGeneration})
-	s.recovery = newRecovery(runtime, s.disk, account, s.files, s.catalog, s.readRecords, options.SegmentBytes)
-	s.compactor = newCompactor(runtime, s.disk, account, s.files, s.catalog, s.recovery,
-		scheduling{ReadRecords: s.readRecords, YieldToUploads: s.yieldToUploads}, s.signals,
-		compactionOptions{ArrivalOrder: options.ArrivalOrder, SegmentBytes: options.SegmentBytes})
+	s.disk = disk.New(runtime, fs, account, s.signals.Reclaim)
+	s.files = segment.NewFileCache(s.disk, options.MaxOpenFiles)
+	s.catalog = catalog.New(runtime, s.disk, account, s.signals, catalog.Options{SyncEnds: *options.SyncEnds, MinGeneration: options.MinGeneration})
+	s.recovery = recovery.New(runtime, s.disk, account, s.files, s.catalog, s.readRecords, options.SegmentBytes)
+	s.compactor = compaction.New(runtime, s.disk, account, s.files, s.catalog, s.recovery,
+		compaction.Scheduling{ReadRecords: s.readRecords, YieldToUploads: s.yieldToUploads}, s.signals,
+		compaction.Options{ArrivalOrder: options.ArrivalOrder, SegmentBytes: options.SegmentBytes})
 	s.catalogMethods, s.recoveryMethods, s.compactorMethods = s.catalog, s.recovery, s.compactor
 	for id := range s.lanes {
-		s.lanes[id].store, s.lanes[id].id, s.lanes[id].kind = s, laneID(id), kindArrival
+		s.lanes[id].store, s.lanes[id].id, s.lanes[id].kind = s, laneID(id), segment.KindArrival
 	}
-	s.lanes[laneBulk].kind = kindBulk
+	s.lanes[laneBulk].kind = segment.KindBulk
 	if fs.CanPunchHoles() { // A filesystem that keeps the blocks of a hole also keeps those of overwritten zeros.
 		s.lanes[laneClientSmall].prefillBytes = options.getPrefillBytes()
 	}
@@ -154,7 +165,7 @@ func recoverStore(runtime sched.Runtime, filesystem vfs.FS, account *quota.Accou
 	monitor := diskhealth.Wrap(runtime, filesystem)
 	for attemptCount := 1; ; attemptCount++ {
 		s := newStore(runtime, monitor, account, options)
-		err := s.recovery.recoverDirectory()
+		err := s.recovery.RecoverDirectory()
 		if err == nil {
 			return s, nil
 		}
@@ -176,13 +187,13 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", quota.WrapNoSpace(err))
 	}
-	s.compactor.prepare()
-	s.tasks.Go(s.compactor.runReclaimer)
-	s.tasks.Go(s.compactor.runRewriter)
-	s.tasks.Go(s.catalog.runCataloger)
-	s.tasks.Go(s.recovery.runReloader)
+	s.compactor.Prepare()
+	s.tasks.Go(s.compactor.RunReclaimer)
+	s.tasks.Go(s.compactor.RunRewriter)
+	s.tasks.Go(s.catalog.RunCataloger)
+	s.tasks.Go(s.recovery.RunReloader)
 	if len(s.recovery.ListUnverifiedKeys()) > 0 {
-		s.tasks.Go(s.recovery.runVerifier)
+		s.tasks.Go(s.recovery.RunVerifier)
 	}
 	return s, nil
 }
@@ -190,23 +201,23 @@ func Open(runtime sched.Runtime, fs vfs.FS, account *quota.Account, options Opti
 // Close stops the background tasks and writes the footers of the open segments, which shortens the next Open.
 // A store that is never closed loses nothing.
 func (s *Store) Close() error {
-	if s.disk.markClosed() {
+	if s.disk.MarkClosed() {
 		return nil
 	}
-	s.signals.notifyCompactor()
-	s.recovery.wakeReloader()
-	s.catalog.wakeCataloger()
+	s.signals.NotifyCompactor()
+	s.recovery.WakeReloader()
+	s.catalog.WakeCataloger()
 	s.tasks.Wait()
 	for id := range s.lanes {
 		s.lanes[id].seal()
 	}
-	s.files.closeAll()
-	return s.catalog.close()
+	s.files.CloseAll()
+	return s.catalog.Close()
 }
 
 func (s *Store) closeFiles() error {
-	s.files.closeAll()
-	return s.catalog.closeLogFiles()
+	s.files.CloseAll()
+	return s.catalog.CloseLogFiles()
 }
 
 // SetThrottle installs a function that background rewrites call before each chunk of I/O. It may block.
@@ -216,17 +227,17 @@ func (s *Store) SetThrottle(throttle func(bytes int, isCompaction bool)) {
 
 // GetFailure returns Stats.Failure in constant time. It never blocks.
 func (s *Store) GetFailure() error {
-	return cmp.Or(s.disk.getFailure(), wrapFailure(s.disk.fs.CheckHung()))
+	return cmp.Or(s.disk.GetFailure(), disk.WrapFailure(s.disk.FS.CheckHung()))
 }
 
 // GetStats returns the current counters, in time linear in the number of segments. It never blocks.
 func (s *Store) GetStats() Stats {
 	stats := Stats{BatchReadBytes: s.batchReadBytes.Load(), Failure: s.GetFailure()}
-	stats.WrittenBytes, stats.ReadBytes = s.disk.getByteCounts()
-	s.catalog.mutex.RLock()
-	defer s.catalog.mutex.RUnlock()
-	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.catalog.getIndex().getCount(), s.catalog.getIndex().getBytes(), s.catalog.countDamaged()
-	progress := s.compactor.getProgress()
+	stats.WrittenBytes, stats.ReadBytes = s.disk.GetByteCounts()
+	s.catalog.Mutex.RLock()
+	defer s.catalog.Mutex.RUnlock()
+	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.catalog.GetIndex().GetCount(), s.catalog.GetIndex().GetBytes(), s.catalog.CountDamaged()
+	progress := s.compactor.GetProgress()
 	stats.UnreclaimedBytes, stats.PendingRewriteBytes, stats.CompactedBytes = progress.UnreclaimedBytes, progress.PendingRewriteBytes, progress.CompactedBytes
 	stats.PendingWriteBytes = s.pendingWriteBytes.Load()
 	return stats
@@ -234,19 +245,19 @@ func (s *Store) GetStats() Stats {
 
 // BeginStop ends, for good, the work that would delay an exit: every Put that has not begun to write fails,
 // and no further rewrite or hole starts. Removals can still be committed. It never blocks.
-func (s *Store) BeginStop() { s.disk.beginStop() }
+func (s *Store) BeginStop() { s.disk.BeginStop() }
 
 // FinishStop must follow BeginStop. It is FlushCatalog, and also logs the final stamps, so that the next Open verifies no segment.
 func (s *Store) FinishStop() error {
-	return s.compactor.runBetweenHoles(func() error {
+	return s.compactor.RunBetweenHoles(func() error {
 		if err := s.catalog.FlushCatalog(); err != nil {
 			return err
 		}
-		s.catalog.flushStamps()
-		return s.disk.checkWritable()
+		s.catalog.FlushStamps()
+		return s.disk.CheckWritable()
 	})
 }
 
 // SyncDirectory makes the unlinks of reclaimed segments durable. Open repeats any that a power loss undoes,
 // so only a caller that will never open the store again needs it.
-func (s *Store) SyncDirectory() error { return s.disk.syncDirectory() }
+func (s *Store) SyncDirectory() error { return s.disk.SyncDirectory() }

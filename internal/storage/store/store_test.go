@@ -14,6 +14,9 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -27,7 +30,7 @@ var smallSegments = Options{SegmentBytes: 256 << 10}
 
 func TestBoundarySizesSurviveRestart(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-		records := makeRecords(1, 0, 1, largeRecordSize-1, largeRecordSize, bufferSize-2*entryHeaderSize, bufferSize, record.MaxSize)
+		records := makeRecords(1, 0, 1, segment.LargeRecordSize-1, segment.LargeRecordSize, segment.BufferSize-2*segment.EntryHeaderSize, segment.BufferSize, record.MaxSize)
 		f.putEach(records)
 		f.check(f.Put(quota.PriorityRepair, slices.Concat(records, records)))
 		f.restart()
@@ -43,13 +46,13 @@ func TestBoundarySizesSurviveRestart(t *testing.T) {
 
 func TestRangeQueries(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-		records := sortRecords(makeEqualRecords(1, 3*scanBatchCount, 10))
+		records := sortRecords(makeEqualRecords(1, 3*catalog.ScanBatchCount, 10))
 		f.check(f.Put(quota.PriorityRepair, records))
 		bounds := record.Range{First: records[5].Key, Last: records[len(records)-6].Key}
 		if count, bytes := f.CountRange(bounds); count != int64(len(records)-10) || bytes != 10*count {
 			t.Errorf("CountRange = %d, %d, expected %d records of 10 bytes", count, bytes, len(records)-10)
 		}
-		for _, limit := range []int{0, 1, scanBatchCount, scanBatchCount + 1, len(records)} {
+		for _, limit := range []int{0, 1, catalog.ScanBatchCount, catalog.ScanBatchCount + 1, len(records)} {
 			entries, expected := f.AppendEntries(nil, bounds, limit), records[5:min(5+limit, len(records)-5)]
 			if !slices.EqualFunc(entries, expected, func(a record.Entry, b record.Record) bool { return a == record.Entry{Key: b.Key, Size: 10} }) {
 				t.Errorf("AppendEntries with limit %d returned %d entries that differ from the %d expected", limit, len(entries), len(expected))
@@ -65,7 +68,7 @@ func TestConcurrentPutsShareSyncs(t *testing.T) {
 		syncCount, endsSyncCount := 0, 0
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
 			if operation == memfs.OperationSync {
-				if name == endsName {
+				if name == catalog.EndsName {
 					endsSyncCount++
 				} else {
 					syncCount++
@@ -110,7 +113,7 @@ func TestSmallUploadsRarelyGrowTheirFile(t *testing.T) {
 func TestHungBulkSyncIsReportedAndDelaysNoClient(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
-			if operation == memfs.OperationSync && strings.HasSuffix(name, string(kindBulk)) {
+			if operation == memfs.OperationSync && strings.HasSuffix(name, string(segment.KindBulk)) {
 				f.sleep(2 * diskhealth.HangTimeout)
 			}
 			return nil
@@ -165,7 +168,7 @@ func TestBulkBatchesAreSortedOnceAndFreedByRange(t *testing.T) {
 		}
 		f.remove(records[1500:9500])
 		f.sleep(time.Millisecond)
-		if written := f.GetStats().WrittenBytes - before.WrittenBytes; written > 10*tombstoneSize || counts[memfs.OperationSync] != 1 || counts[memfs.OperationPunchHole] > 20 {
+		if written := f.GetStats().WrittenBytes - before.WrittenBytes; written > 10*catalog.TombstoneSize || counts[memfs.OperationSync] != 1 || counts[memfs.OperationPunchHole] > 20 {
 			t.Errorf("removal wrote %d bytes with operations %v, expected a few tombstones, one fsync and a few holes", written, counts)
 		}
 		checkSpace(t, f.Store, f.fs, f.capacityBytes)
@@ -176,13 +179,13 @@ func TestBulkBatchesAreSortedOnceAndFreedByRange(t *testing.T) {
 
 func TestLargeRecordsAreFreedWithoutCopying(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-		records := makeEqualRecords(1, 200, largeRecordSize)
+		records := makeEqualRecords(1, 200, segment.LargeRecordSize)
 		f.putEach(records)
 		records = sortRecords(records)
 		f.remove(records[:100])
-		f.sleep(idleTimeout / 2)
-		if written := f.GetStats().WrittenBytes; written > 201*largeRecordSize {
-			t.Errorf("wrote %d bytes for 200 records of %d bytes", written, largeRecordSize)
+		f.sleep(compaction.IdleTimeout / 2)
+		if written := f.GetStats().WrittenBytes; written > 201*segment.LargeRecordSize {
+			t.Errorf("wrote %d bytes for 200 records of %d bytes", written, segment.LargeRecordSize)
 		}
 		checkSpace(t, f.Store, f.fs, f.capacityBytes)
 		f.checkContent(records[100:])
@@ -198,7 +201,7 @@ func TestOpenSegmentIsCompactedPromptly(t *testing.T) {
 		if unreclaimed := f.GetStats().UnreclaimedBytes; unreclaimed < 100*2000 {
 			t.Errorf("UnreclaimedBytes = %d directly after the removal, expected at least %d", unreclaimed, 100*2000)
 		}
-		f.sleep(removalPause + time.Millisecond)
+		f.sleep(compaction.RemovalPause + time.Millisecond)
 		checkSpace(t, f.Store, f.fs, f.capacityBytes)
 		f.checkContent(records[100:])
 	})
@@ -209,7 +212,7 @@ func TestSmallHolesArePunchedWhenCompactionBecomesUnnecessary(t *testing.T) {
 		records := makeEqualRecords(1, 70, 10_000)
 		f.putEach(records[:10])
 		f.remove([]record.Record{records[1], records[3], records[5], records[7]})
-		f.sleep(removalPause / 2)
+		f.sleep(compaction.RemovalPause / 2)
 		f.putEach(records[10:]) // The dead bytes in partial blocks now count as overhead.
 		f.sleep(settleTime)
 		checkSpace(t, f.Store, f.fs, f.capacityBytes)
@@ -256,7 +259,7 @@ func TestSortingWaitsForBulkWritesAndThenTheStoreIdles(t *testing.T) {
 		f.putEach(makeEqualRecords(1, 600, 1000))
 		for batch := range slices.Chunk(sortRecords(makeEqualRecords(2, 2000, 1000)), 100) {
 			f.check(f.Put(quota.PriorityRepair, batch))
-			f.sleep(idleTimeout / 2)
+			f.sleep(compaction.IdleTimeout / 2)
 		}
 		if pending := f.GetStats().PendingRewriteBytes; pending < 600*1000 {
 			t.Errorf("PendingRewriteBytes = %d during bulk writes, expected at least %d", pending, 600*1000)
@@ -312,7 +315,7 @@ func TestPutReplacesDamagedCopy(t *testing.T) {
 		}
 		writtenBytes := f.GetStats().WrittenBytes
 		f.putEach(records)
-		if stats := f.GetStats(); stats.DamagedCount != 0 || stats.WrittenBytes-writtenBytes > 1000+entryHeaderSize+tombstoneSize {
+		if stats := f.GetStats(); stats.DamagedCount != 0 || stats.WrittenBytes-writtenBytes > 1000+segment.EntryHeaderSize+catalog.TombstoneSize {
 			t.Errorf("stats = %+v, expected only the damaged record to be written again", stats)
 		}
 		f.restart()

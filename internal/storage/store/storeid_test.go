@@ -1,11 +1,15 @@
 package store
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/disk"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -39,11 +43,11 @@ func TestBackupOfAReplacedStoreIsALoss(t *testing.T) {
 
 // removeGenerations leaves the log as version 2 would have written it.
 func (f *fixture) removeGenerations() {
-	f.modifyFile(tombstoneLogName, func(file vfs.File) error {
+	f.modifyFile(catalog.TombstoneLogName, func(file vfs.File) error {
 		const segmentRecordKind, completeRecordKind = 1, 2
 		var encoded []byte
-		for logged := range slices.Chunk(f.readFile(tombstoneLogName), tombstoneSize) {
-			if owner := salt(byteOrder.Uint64(logged[8:])); owner.hasValidChecksum(logged, segmentRecordKind) || owner.hasValidChecksum(logged, completeRecordKind) {
+		for logged := range slices.Chunk(f.readFile(catalog.TombstoneLogName), catalog.TombstoneSize) {
+			if owner := segment.Salt(binary.LittleEndian.Uint64(logged[8:])); owner.HasValidChecksum(logged, segmentRecordKind) || owner.HasValidChecksum(logged, completeRecordKind) {
 				encoded = append(encoded, logged...)
 			}
 		}
@@ -60,8 +64,8 @@ func TestBackupFromBeforeAnUpgradeIsALoss(t *testing.T) {
 		f.sleep(settleTime)
 		f.kill()
 		f.removeGenerations()
-		f.check(f.fs.Rename(formatMarkerName(formatVersion), formatMarkerName(gaplessVersion)))
-		f.check(f.fs.SyncDirectory(directoryName))
+		f.check(f.fs.Rename(catalog.FormatMarkerName(catalog.FormatVersion), catalog.FormatMarkerName(catalog.GaplessVersion)))
+		f.check(f.fs.SyncDirectory(disk.DirectoryName))
 		backup := f.fs.CloneDurable()
 		f.check(f.open())
 		f.checkLoss("upgrade", false)

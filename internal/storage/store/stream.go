@@ -5,6 +5,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 const (
@@ -22,9 +23,9 @@ const (
 	maxWritePause  = 100 * time.Millisecond
 )
 
-// streamAll is visitAll with buffers of streamBufferSize, which another task fills ahead.
+// streamAll is visitAll with buffers of StreamBufferSize, which another task fills ahead.
 func (r *batchReader) streamAll(visit func(indexes []int, contents [][]byte) bool) {
-	if r.level < checkDevice {
+	if r.level < segment.CheckDevice {
 		r.ahead.unrequested = r.unread
 	}
 	requests, started := sched.NewQueue[bool](r.runtime), sched.NewQueue[chunk](r.runtime)
@@ -59,8 +60,8 @@ func (r *batchReader) streamAll(visit func(indexes []int, contents [][]byte) boo
 func (r *batchReader) startChunk() chunk {
 	r.streamMutex.Lock()
 	defer r.streamMutex.Unlock()
-	next := r.planChunk(streamBufferSize)
-	if r.level < checkDevice {
+	next := r.planChunk(segment.StreamBufferSize)
+	if r.level < segment.CheckDevice {
 		r.readSpans(next.spans)
 		return next
 	}
@@ -97,7 +98,7 @@ func (s *Store) acquireDirectSlot() {
 func takeLeadingSpans(spans []span, minBytes int64) []span {
 	count := 0
 	for ; count < len(spans) && minBytes > 0; count++ {
-		minBytes -= spans[count].getLength()
+		minBytes -= spans[count].GetLength()
 	}
 	return spans[:count]
 }
@@ -114,18 +115,18 @@ type directReads struct {
 
 // planDirectReads divides spans, which follow previous, into reads of at most prefetchSpanBytes.
 func planDirectReads(spans []span, previous span) *directReads {
-	isSameFile := len(previous.items) > 0 && previous.items[0].owner == spans[0].items[0].owner
-	plan := &directReads{sharesFirstBlock: isSameFile && previous.getEnclosingBlocks().end == spans[0].getEnclosingBlocks().start+vfs.BlockSize}
+	isSameFile := len(previous.items) > 0 && previous.items[0].Owner == spans[0].items[0].Owner
+	plan := &directReads{sharesFirstBlock: isSameFile && previous.GetEnclosingBlocks().End == spans[0].GetEnclosingBlocks().Start+vfs.BlockSize}
 	for index, whole := range spans {
-		unread, buffer := extent{whole.getEnclosingBlocks().start, whole.end}, whole.content
+		unread, buffer := segment.Extent{Start: whole.GetEnclosingBlocks().Start, End: whole.End}, whole.content
 		if index == 0 && plan.sharesFirstBlock {
-			unread.start, buffer = unread.start+vfs.BlockSize, buffer[vfs.BlockSize:]
+			unread.Start, buffer = unread.Start+vfs.BlockSize, buffer[vfs.BlockSize:]
 		}
-		for unread.getLength() > 0 {
-			length := min(unread.getLength(), prefetchSpanBytes)
-			read := span{extent: extent{unread.start, unread.start + uint32(length)}, items: whole.items, content: buffer}
+		for unread.GetLength() > 0 {
+			length := min(unread.GetLength(), prefetchSpanBytes)
+			read := span{Extent: segment.Extent{Start: unread.Start, End: unread.Start + uint32(length)}, items: whole.items, content: buffer}
 			plan.reads, plan.spanIndexes = append(plan.reads, read), append(plan.spanIndexes, index)
-			unread.start, buffer = read.end, buffer[length:]
+			unread.Start, buffer = read.End, buffer[length:]
 		}
 	}
 	return plan
@@ -148,7 +149,7 @@ func (d *directReads) finish(spans []span, previousBlock []byte) (lastBlock []by
 		lastBlock = append(previousBlock[:0], last.content[len(last.content)-vfs.BlockSize:]...)
 	}
 	for index, whole := range spans {
-		spans[index].content = whole.content[whole.start%vfs.BlockSize:][:whole.getLength()]
+		spans[index].content = whole.content[whole.Start%vfs.BlockSize:][:whole.GetLength()]
 	}
 	return lastBlock
 }

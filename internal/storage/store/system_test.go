@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -54,10 +55,10 @@ func waitUntil(t testing.TB, condition func() bool) {
 
 // visitFiles calls visit with each file of s.
 func visitFiles(t testing.TB, s *Store, visit func(vfs.File)) {
-	names, err := listDirectory(s.disk.fs)
+	names, err := catalog.ListDirectory(s.disk.FS)
 	requireNoError(t, err)
 	for _, name := range names {
-		file, err := s.disk.fs.FS.Open(name)
+		file, err := s.disk.FS.FS.Open(name)
 		requireNoError(t, err)
 		visit(file)
 		requireNoError(t, file.Close())

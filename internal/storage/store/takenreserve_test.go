@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
@@ -82,7 +83,7 @@ func TestRequestForFooterDropsLeavesSomeForTheNext(t *testing.T) {
 		f.putEach(makeEqualRecords(1, 200, 200_000))
 		f.restart()
 		initialCount := f.countFooters()
-		f.compactor.requestFooterDrops()
+		f.compactor.RequestFooterDrops()
 		if f.sleep(time.Second); f.countFooters() != initialCount/2 || initialCount < 2 {
 			t.Errorf("%d of %d footers remain, expected half", f.countFooters(), initialCount)
 		}
@@ -101,7 +102,7 @@ func TestFullLogRequestsFurtherFooterDrops(t *testing.T) {
 		_ = f.account.RetryToReclaim(func() error { return syscall.ENOSPC }) // It releases the rest.
 		f.fillFilesystem()
 		firstFooterCount := -1
-		for deadline := f.process.Now().Add(10 * minFooterDropDelay); f.process.Now() < deadline; f.sleep(time.Second) {
+		for deadline := f.process.Now().Add(10 * compaction.MinFooterDropDelay); f.process.Now() < deadline; f.sleep(time.Second) {
 			space, err := f.ReserveRemoval(getKeys(records[:1]), computeTestLogBytes)
 			if err != nil {
 				continue

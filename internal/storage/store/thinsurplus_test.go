@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
 )
 
 // A small store stands for a large one, whose earlier removals of the same share have used the reserve.
@@ -13,7 +15,7 @@ func TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs one task at a time, and takes a minute under the race detector")
 	}
-	const spareBytes = minCompactionBytes + 48<<10
+	const spareBytes = compaction.MinCompactionBytes + 48<<10
 	for name, consumeSpace := range map[string]func(*fixture){
 		"filesystem": func(f *fixture) {
 			f.fillFilesystem()
@@ -42,8 +44,8 @@ func TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters(t *testing.T) {
 
 // countFooters returns the number of segments that have a footer.
 func (f *fixture) countFooters() (count int) {
-	for _, current := range f.catalog.segments {
-		count += min(len(current.footerSpans), 1)
+	for _, current := range f.catalog.GetSegments() {
+		count += min(len(current.GetFooterSpans()), 1)
 	}
 	return count
 }
@@ -59,7 +61,7 @@ func TestDroppedFootersReturnOnlyWithSpace(t *testing.T) {
 		f.sleep(settleTime)
 		initialCount := f.countFooters()
 		dropFooters := func() (remainingCount int) {
-			f.compactor.requestFooterDrops()
+			f.compactor.RequestFooterDrops()
 			f.sleep(time.Second)
 			return f.countFooters()
 		}
@@ -88,9 +90,9 @@ func TestOpenSegmentIsNotCompactedEarly(t *testing.T) {
 	runWithStore(t, Options{ArrivalOrder: true}, fullCapacityBytes, func(f *fixture) {
 		records := f.putUnsorted(makeEqualRecords(1, 10_000, 100))
 		f.remove(records[:len(records)/50])
-		_, owner := f.catalog.findCopy(records[len(records)-1].Key)
-		if selected := f.compactor.requestEarlyCompaction(f.account.MeasureSpare()); owner.state != stateAppending || selected == owner {
-			t.Errorf("the segment has state %v and is selected: %t, expected stateAppending and false", owner.state, selected == owner)
+		_, owner := f.catalog.FindCopy(records[len(records)-1].Key)
+		if selected := f.compactor.RequestEarlyCompaction(f.account.MeasureSpare()); owner.GetState() != catalog.StateAppending || selected == owner {
+			t.Errorf("the segment has state %v and is selected: %t, expected stateAppending and false", owner.GetState(), selected == owner)
 		}
 	})
 }

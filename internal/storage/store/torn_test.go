@@ -9,11 +9,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
-	const entrySize = entryHeaderSize + 2000
+	const entrySize = segment.EntryHeaderSize + 2000
 	flipByte := func(offset int64) func(*fixture, string) {
 		return func(f *fixture, name string) { f.flipByte(name, offset) }
 	}
@@ -33,15 +35,15 @@ func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
 		"data in the middle": {flipByte(entrySize + 100), true},
 		"last header":        {flipByte(3 * entrySize), true},
 		"last byte":          {flipByte(4*entrySize - 1), true},
-		"torn header":        {clearBytes(3*entrySize, 3*entrySize+sectorSize), false},
-		"torn data":          {clearBytes(3*entrySize+entryHeaderSize, 3*entrySize+sectorSize), false},
+		"torn header":        {clearBytes(3*entrySize, 3*entrySize+segment.SectorSize), false},
+		"torn data":          {clearBytes(3*entrySize+segment.EntryHeaderSize, 3*entrySize+segment.SectorSize), false},
 		"short file":         {func(f *fixture, name string) { f.truncateFile(name, 4*entrySize-1) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-				f.putEach(makeRecords(1, slices.Repeat([]int{entrySize - entryHeaderSize}, 4)...))
+				f.putEach(makeRecords(1, slices.Repeat([]int{entrySize - segment.EntryHeaderSize}, 4)...))
 				f.kill()
-				f.removeFile(endsName) // No end covers a torn write.
+				f.removeFile(catalog.EndsName) // No end covers a torn write.
 				testCase.damage(f, f.listSegments()[0])
 				for _, stage := range []string{"first start", "second start"} {
 					f.restart()
@@ -59,10 +61,10 @@ func TestDamageAfterTheCatalogedEndIsALoss(t *testing.T) {
 }
 
 func TestLossOfTheLastUploadAfterAKillIsReported(t *testing.T) {
-	const entrySize = entryHeaderSize + 2000
+	const entrySize = segment.EntryHeaderSize + 2000
 	for _, kind := range []damageKind{damageTruncation, damageZeros} {
 		runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
-			records := makeEqualRecords(1, 2, entrySize-entryHeaderSize)
+			records := makeEqualRecords(1, 2, entrySize-segment.EntryHeaderSize)
 			f.putEach(records)
 			f.kill()
 			f.applyDamage(fileDamage{kind: kind, name: f.listSegments()[0], start: entrySize, end: 2 * entrySize})
@@ -84,7 +86,7 @@ func TestTruncationOfTheLastAcknowledgedCopyIsALoss(t *testing.T) {
 		"upload": {quota.PriorityClient, upload},
 		"upload without room for its end": {quota.PriorityClient, func(f *fixture, last []record.Record) {
 			f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
-				if operation == memfs.OperationWrite && name == endsName {
+				if operation == memfs.OperationWrite && name == catalog.EndsName {
 					return syscall.ENOSPC
 				}
 				return nil
@@ -107,7 +109,7 @@ func TestTruncationOfTheLastAcknowledgedCopyIsALoss(t *testing.T) {
 				f.check(f.Put(testCase.priority, records[:1]))
 				testCase.acknowledge(f, records[1:])
 				f.kill()
-				f.truncateFile(f.listSegments()[0], entryHeaderSize+2000)
+				f.truncateFile(f.listSegments()[0], segment.EntryHeaderSize+2000)
 				killed := f.fs
 				for range 10 { // Each copy keeps another part of the unsynced writes.
 					f.fs = killed.Clone()
@@ -123,7 +125,7 @@ func TestTruncationOfTheLastAcknowledgedCopyIsALoss(t *testing.T) {
 func TestUploadFailsIfItsEndIsNotDurable(t *testing.T) {
 	runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
-			if operation == memfs.OperationSync && name == endsName {
+			if operation == memfs.OperationSync && name == catalog.EndsName {
 				return syscall.EIO
 			}
 			return nil

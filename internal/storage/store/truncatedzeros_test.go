@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
 func TestTruncationInTrailingZerosIsNoRestoredFile(t *testing.T) {
@@ -15,7 +16,7 @@ func TestTruncationInTrailingZerosIsNoRestoredFile(t *testing.T) {
 		f.putEach(records)
 		f.check(f.FlushCatalog())
 		f.kill()
-		f.truncateFile(f.listSegments()[0], 2*(entryHeaderSize+sizeBytes)-1000)
+		f.truncateFile(f.listSegments()[0], 2*(segment.EntryHeaderSize+sizeBytes)-1000)
 		f.check(f.open())
 		f.checkLoss("after the truncation", true)
 		f.AcknowledgeLosses()

@@ -37,8 +37,8 @@ func runWithPrunedSegment(t *testing.T, body func(f *fixture, live []record.Reco
 		f.restart()
 		var offsets []int64
 		for _, stored := range records {
-			entry, _ := f.catalog.findCopy(stored.Key)
-			offsets = append(offsets, int64(entry.offset))
+			entry, _ := f.catalog.FindCopy(stored.Key)
+			offsets = append(offsets, int64(entry.Offset))
 		}
 		f.remove([]record.Record{records[2], records[5]})
 		f.sleep(settleTime)
@@ -89,7 +89,7 @@ func TestCatalogUpdateAfterACheckpointIsNoLoss(t *testing.T) {
 		f.check(f.Remove(getKeys(records[3:])).Commit())
 		f.restart() // It truncates the dead tail.
 		f.forceCheckpoint()
-		f.check(f.catalog.logEntry(f.catalog.segments[0].salt, f.catalog.segments[0].cataloged)) // A full disk has delayed this update.
+		f.check(f.catalog.LogEntry(f.catalog.GetSegments()[0].Salt, f.catalog.GetSegments()[0].GetCataloged())) // A full disk has delayed this update.
 		f.restart()
 		f.checkLoss("update after a checkpoint", false)
 		f.checkContent(records[:3])

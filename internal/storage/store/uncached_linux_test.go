@@ -56,7 +56,7 @@ func TestMetadataCacheHidesNoDamageOnBtrfs(t *testing.T) {
 	volume := vfstest.Mount(t, "btrfs", sizeBytes)
 	s, records := openRealStore(t, volume.Path, Options{}), makeRecords(1, 1000)
 	requireNoError(t, s.Put(quota.PriorityClient, records))
-	requireNoError(t, s.disk.fs.SyncFreedSpace())
+	requireNoError(t, s.disk.FS.SyncFreedSpace())
 	if overwriteInImage(t, volume, sizeBytes, records[0].Data[500:516]) == 0 {
 		t.Fatal("the image does not contain the record")
 	}

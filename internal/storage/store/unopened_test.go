@@ -9,6 +9,9 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/recovery"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -56,7 +59,7 @@ func TestSegmentThatDoesNotOpenIsUnreadable(t *testing.T) {
 }
 
 func TestStoreWorksWithoutAnAuxiliaryFile(t *testing.T) {
-	for _, name := range []string{probeName, mirrorName, endsName, footerCacheName, "store/0000000000000001.sorted.tmp", "reserve.3", formatMarkerName(formatVersion)} {
+	for _, name := range []string{recovery.ProbeName, catalog.MirrorName, catalog.EndsName, recovery.FooterCacheName, "store/0000000000000001.sorted.tmp", "reserve.3", catalog.FormatMarkerName(catalog.FormatVersion)} {
 		t.Run(path.Base(name), func(t *testing.T) {
 			runWithStore(t, Options{}, testCapacityBytes, func(f *fixture) {
 				records := makeEqualRecords(1, 10, 1000)
@@ -77,7 +80,7 @@ func TestTombstoneLogThatDoesNotOpenIsReplaced(t *testing.T) {
 		records := makeEqualRecords(1, 10, 1000)
 		f.putEach(records[:5])
 		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
-			if operation == memfs.OperationOpen && name == tombstoneLogName {
+			if operation == memfs.OperationOpen && name == catalog.TombstoneLogName {
 				return syscall.EIO
 			}
 			return nil
@@ -92,7 +95,7 @@ func TestTombstoneLogThatDoesNotOpenIsReplaced(t *testing.T) {
 func TestUnreadableFooterCostsOnlyAScan(t *testing.T) {
 	for _, distanceFromEnd := range []int64{1, vfs.BlockSize + 1} {
 		runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
-			records := makeEqualRecords(1, 2*footerItemsPerBlock, 1000)
+			records := makeEqualRecords(1, 2*segment.FooterItemsPerBlock, 1000)
 			f.putEach(records)
 			f.check(f.Close())
 			name := f.listSegments()[0]
@@ -119,11 +122,11 @@ func TestDamagedByteInTombstoneLogIsNoLoss(t *testing.T) {
 		f.remove(records[:6]) // One segment is unlinked, and the other gets a hole.
 		f.sleep(settleTime)
 		f.kill()
-		f.removeFile(mirrorName)
-		original, size := f.fs, f.catalog.getLogSize()
+		f.removeFile(catalog.MirrorName)
+		original, size := f.fs, f.catalog.GetLogSize()
 		for offset := int64(0); offset < size; offset += 5 {
 			f.fs = original.Clone()
-			f.flipByte(tombstoneLogName, offset)
+			f.flipByte(catalog.TombstoneLogName, offset)
 			f.check(f.open())
 			if f.countReadable(records[6:]) != 2 || len(f.ListLosses()) > 0 {
 				t.Errorf("offset %d: the losses are %s, expected none and 2 readable records", offset, strings.Join(f.ListLosses(), ", "))
@@ -139,7 +142,7 @@ func TestSegmentThatIsPutBackKeepsItsRecords(t *testing.T) {
 	}
 }
 
-// checkSegmentThatIsPutBack truncates a segment whose records have age. The catalog has their end after catalogInterval.
+// checkSegmentThatIsPutBack truncates a segment whose records have age. The catalog has their end after CatalogInterval.
 func checkSegmentThatIsPutBack(t *testing.T, age time.Duration) {
 	for name, runStart := range map[string]func(f *fixture, name string, size int64){
 		"readable": func(f *fixture, _ string, _ int64) { f.restart() },
@@ -156,7 +159,7 @@ func checkSegmentThatIsPutBack(t *testing.T, age time.Duration) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStore(t, Options{ArrivalOrder: true}, testCapacityBytes, func(f *fixture) {
-				records := makeEqualRecords(1, 16, 6*vfs.BlockSize+vfs.BlockSize/16-entryHeaderSize) // The file ends with a block, as a sealed one does.
+				records := makeEqualRecords(1, 16, 6*vfs.BlockSize+vfs.BlockSize/16-segment.EntryHeaderSize) // The file ends with a block, as a sealed one does.
 				f.check(f.Put(quota.PriorityRepair, records))
 				f.sleep(age)
 				f.kill()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
@@ -18,7 +19,7 @@ func TestBackgroundRequestsYieldToSmallUploads(t *testing.T) {
 	}
 	readProof := func(f *fixture) { f.ReadChunks(getKeys(stored), func([]int, [][]byte) bool { return true }) }
 	punchHole := func(f *fixture) {
-		f.check(f.compactor.punchExtents(f.catalog.segments[0], false, extentSet{{4096, 8192}}))
+		f.check(f.compactor.PunchExtents(f.catalog.GetSegments()[0], false, segment.ExtentSet{{Start: 4096, End: 8192}}))
 	}
 	for name, testCase := range map[string]struct {
 		options                                Options

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/compaction"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/index"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
 
@@ -30,7 +33,7 @@ func drawFullSize(random *rand.Rand) int {
 }
 
 // workload puts one node's store through uploads, returns and joins on a seekFS, in virtual time.
-// On each ring the node retains the slots from 1 to removalsPerRange.
+// On each ring the node retains the slots from 1 to RemovalsPerRange.
 type workload struct {
 	ringCount         int
 	storeBytes        int64
@@ -80,14 +83,14 @@ func newWorkload(storeBytes int64, ringCount int, canPunchHoles bool) *workload 
 func (w *workload) run(body func()) {
 	defer w.scheduler.Close()
 	w.scheduler.Run(365*24*time.Hour, func(sched.Runtime) {
-		w.retained = w.selectSlots(w.ringCount, 1, removalsPerRange+1)
+		w.retained = w.selectSlots(w.ringCount, 1, compaction.RemovalsPerRange+1)
 		w.restart()
 		body()
 	})
 }
 
 func (w *workload) makeKey(ring int, slot float64) record.Key {
-	return makePrefixKey(uint64((float64(ring) + slot/slotsPerRing) / float64(w.ringCount) * (1 << 64)))
+	return index.MakePrefixKey(uint64((float64(ring) + slot/slotsPerRing) / float64(w.ringCount) * (1 << 64)))
 }
 
 // selectSlots returns the keys from startSlot up to endSlot on the first ringCount rings.
@@ -125,8 +128,8 @@ func (w *workload) restart() diskCounts {
 // drawRecord returns a record whose key is uniform in keys, a part of the first slots of each ring.
 func (w *workload) drawRecord(keys record.RangeSet) record.Record {
 	for {
-		key := w.makeKey(w.random.IntN(len(keys)), w.random.Float64()*(removalsPerRange+2))
-		if byteOrder.PutUint64(key[8:], w.random.Uint64()); keys.Contains(key) {
+		key := w.makeKey(w.random.IntN(len(keys)), w.random.Float64()*(compaction.RemovalsPerRange+2))
+		if binary.LittleEndian.PutUint64(key[8:], w.random.Uint64()); keys.Contains(key) {
 			return record.Record{Key: key, Data: zeroData[:w.drawSize(w.random)]}
 		}
 	}
@@ -177,7 +180,7 @@ func (w *workload) visitChallenges(keys record.RangeSet, visit func([]record.Key
 	for _, bounds := range keys {
 		for entries := w.store.AppendEntries(nil, bounds, math.MaxInt32); len(entries) > 0; {
 			var challenged []record.Key
-			for limit := result.recordBytes + challengeBytes; len(entries) > 0 && len(challenged) < maxWindowRecordCount && result.recordBytes < limit; entries = entries[1:] {
+			for limit := result.recordBytes + challengeBytes; len(entries) > 0 && len(challenged) < compaction.MaxWindowRecordCount && result.recordBytes < limit; entries = entries[1:] {
 				challenged, result.recordBytes = append(challenged, entries[0].Key), result.recordBytes+int64(entries[0].Size)
 			}
 			visit(challenged)
@@ -193,8 +196,8 @@ func (w *workload) visitChallenges(keys record.RangeSet, visit func([]record.Key
 // prove reads up to 48 ranges of one slot, but of at most 4 challenges, that are not aligned with the slots.
 func (w *workload) prove() phaseResult {
 	var keys record.RangeSet
-	width := min(1, 4*challengeBytes/float64(w.store.GetStats().RecordBytes)*float64(removalsPerRange*w.ringCount))
-	for slot := 1.3; slot < removalsPerRange-1; slot++ {
+	width := min(1, 4*challengeBytes/float64(w.store.GetStats().RecordBytes)*float64(compaction.RemovalsPerRange*w.ringCount))
+	for slot := 1.3; slot < compaction.RemovalsPerRange-1; slot++ {
 		keys = append(keys, w.selectSlots(4, slot, slot+width)...)
 	}
 	slices.Reverse(keys) // No challenge starts where the previous one ended.
@@ -224,10 +227,10 @@ const sharedRingCount = 6
 
 // gainSlot takes over one slot on each shared ring from an absent member, while the store grows by 2%. It returns those keys.
 func (w *workload) gainSlot() record.RangeSet {
-	gained := w.selectSlots(sharedRingCount, removalsPerRange+1, removalsPerRange+2)
+	gained := w.selectSlots(sharedRingCount, compaction.RemovalsPerRange+1, compaction.RemovalsPerRange+2)
 	w.retain(w.retained.Add(gained...))
 	w.upload(w.storeBytes/100, trickleInterval)
-	w.receiveHandOff(gained, w.storeBytes*int64(len(gained))/int64(removalsPerRange*w.ringCount))
+	w.receiveHandOff(gained, w.storeBytes*int64(len(gained))/int64(compaction.RemovalsPerRange*w.ringCount))
 	w.upload(w.storeBytes/100, trickleInterval)
 	w.waitUntilSettled()
 	return gained
