@@ -56,7 +56,7 @@ func (s *Store) isIntactInParts(owner *catalog.Segment, entry segment.Entry) (is
 			if unread.Start == entry.Offset {
 				part = part[copy(header[:], part):]
 			}
-			checksum, unread.Start = crc32.Update(checksum, segment.Crc32cTable, part), uint32(end)
+			checksum, unread.Start = crc32.Update(checksum, segment.CRC32CTable, part), uint32(end)
 			hash.Write(part)
 		}
 		isIntact = owner.Salt.IsMatchingHeader(header[:], entry, checksum) && record.Key(hash.Sum(nil)) == entry.Key

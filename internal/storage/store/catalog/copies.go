@@ -80,6 +80,7 @@ func (c *Catalog) UpdateInBatches(count int, update func(index int)) {
 	RunInBatches(&c.Mutex, count, update)
 }
 
+// RunInBatches calls visit for each index below count, and releases lock after each lockBatchCount calls.
 func RunInBatches(lock sync.Locker, count int, visit func(index int)) {
 	for start := 0; start < count; start += lockBatchCount {
 		lock.Lock()

@@ -22,6 +22,7 @@ func (c *Catalog) findMissingSegments(log LogContent) {
 	}
 }
 
+// AddLoss adds description to ListLosses. Only a recovery calls it.
 func (c *Catalog) AddLoss(description string) {
 	c.Mutex.Lock()
 	defer c.Mutex.Unlock()

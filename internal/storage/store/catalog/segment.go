@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
+// State tells whether a segment is still being written.
 type State uint8
 
 const (
@@ -68,7 +69,7 @@ type Segment struct {
 	pendingDeadBytes int64
 	// dead is the data under durable tombstones and in torn or salvaged gaps. Writing it also takes tombstoneLog.mutex.
 	dead segment.DeadSpace
-	// punched is the part of dead.holes that has been deallocated. Only the reclaimer writes it.
+	// punched is the part of dead.Holes that has been deallocated. Only the reclaimer writes it.
 	punched      segment.ExtentSet
 	punchedBytes int64
 }

@@ -178,6 +178,7 @@ func (c *Compactor) findLostTail(target *catalog.Segment, holes segment.ExtentSe
 	return nil, nil
 }
 
+// PunchExtents deallocates holes, which must be dead, in target. isSealed is its state when they were selected.
 func (c *Compactor) PunchExtents(target *catalog.Segment, isSealed bool, holes segment.ExtentSet) error {
 	c.holeMutex.Lock()
 	defer c.holeMutex.Unlock()

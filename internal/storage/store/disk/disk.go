@@ -56,6 +56,7 @@ func (d *Disk) GetByteCounts() (writtenBytes, readBytes int64) {
 // CountRead adds to the read bytes those of a read that has bypassed Read.
 func (d *Disk) CountRead(byteCount int64) { d.readBytes.Add(byteCount) }
 
+// GetFailure returns the sticky failure, which wraps ErrFailed, or nil.
 func (d *Disk) GetFailure() error { return WrapFailure(d.FS.GetFailure()) }
 
 func WrapFailure(cause error) error {
@@ -121,6 +122,7 @@ func (d *Disk) Sync(file vfs.File) error {
 	return d.GetFailure()
 }
 
+// SyncDirectory makes the names in the store's directory durable. Every error is sticky except a lack of resources.
 func (d *Disk) SyncDirectory() error {
 	err := d.FS.SyncDirectory(DirectoryName)
 	if err != nil && !diskhealth.IsResourceShortage(err) {

@@ -55,6 +55,7 @@ func (d *Disk) DiscardTemporary(name string, chargedBytes int64) error {
 	return err
 }
 
+// RemoveLeftovers retries the unlinks that have failed in DiscardTemporary.
 func (d *Disk) RemoveLeftovers() (err error) {
 	d.mutex.Lock()
 	leftovers := maps.Clone(d.leftovers)
@@ -65,6 +66,7 @@ func (d *Disk) RemoveLeftovers() (err error) {
 	return err
 }
 
+// RemoveLeftover unlinks a temporary file of an earlier process, and releases its charge.
 func (d *Disk) RemoveLeftover(name string) error {
 	info, err := vfs.RetryLookup(d.FS.Stat, name)
 	if IsFileFault(err) {

@@ -116,6 +116,7 @@ func (r *Recovery) GetObsoleteFooterBytes() int64 {
 	return r.footerCacheBytes
 }
 
+// DropObsoleteFooters removes the cache if over half of it is obsolete.
 func (r *Recovery) DropObsoleteFooters() error {
 	r.catalog.Mutex.RLock()
 	obsoleteBytes := r.GetObsoleteFooterBytes()

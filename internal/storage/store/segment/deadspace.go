@@ -15,6 +15,7 @@ type DeadSpace struct {
 	IsTailPending bool
 }
 
+// ComputeDeadSpace derives the holes of a segment from its dead extents.
 func ComputeDeadSpace(extents ExtentSet, dataEnd uint32, footerSpans []Extent, isAppending bool) DeadSpace {
 	dead := DeadSpace{Extents: extents, Bytes: extents.GetLength()}
 	for _, current := range extents {

@@ -25,13 +25,10 @@ type Location struct {
 // NewLocation returns the location, without flags, of a record of size bytes.
 func NewLocation(id ID, offset, size uint32) Location { return Location{id, offset, size} }
 
-func (l Location) GetSize() uint32 { return l.sizeAndFlags &^ (damagedFlag | unverifiedFlag) }
-
+func (l Location) GetSize() uint32    { return l.sizeAndFlags &^ (damagedFlag | unverifiedFlag) }
 func (l Location) IsUnverified() bool { return l.sizeAndFlags&unverifiedFlag != 0 }
-
-func (l Location) IsDamaged() bool { return l.sizeAndFlags&damagedFlag != 0 }
-
-func (l Location) IsLarge() bool { return l.GetSize() >= LargeRecordSize }
+func (l Location) IsDamaged() bool    { return l.sizeAndFlags&damagedFlag != 0 }
+func (l Location) IsLarge() bool      { return l.GetSize() >= LargeRecordSize }
 
 // SetDamaged sets or clears the damage flag, and clears the unverified flag.
 func (l *Location) SetDamaged(isDamaged bool) {
@@ -55,7 +52,7 @@ func (l Location) GetExtent() Extent {
 // GetDiskOrder returns a value that identifies the copy, and ascends by segment and then by offset.
 func (l Location) GetDiskOrder() uint64 { return uint64(l.Segment)<<32 | uint64(l.Offset) }
 
-// Entry takes 44 bytes and holds no pointer, so the garbage collector does not scan pages.
+// Entry is a key with the location of a copy. It takes 44 bytes and holds no pointer, so the garbage collector does not scan pages.
 type Entry struct {
 	Key record.Key
 	Location

@@ -23,7 +23,6 @@ import (
 )
 
 const (
-
 	// An entry is checksum (8 bytes), size (4), CRC-32C of the data (4), key, data.
 	EntryHeaderSize = 16 + record.KeySize
 	maxEntrySize    = EntryHeaderSize + record.MaxSize
@@ -40,7 +39,7 @@ const (
 
 var (
 	byteOrder   = binary.LittleEndian
-	Crc32cTable = crc32.MakeTable(crc32.Castagnoli)
+	CRC32CTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // Salt is the random name of a segment. Every checksum in the segment depends on it and on the checksum's
@@ -88,7 +87,7 @@ func (s Salt) HasValidChecksum(structure []byte, offset uint32) bool {
 func (s Salt) AppendEntryHeader(buffer []byte, offset uint32, stored record.Record) []byte {
 	buffer = byteOrder.AppendUint64(buffer, 0)
 	buffer = byteOrder.AppendUint32(buffer, uint32(len(stored.Data)))
-	buffer = byteOrder.AppendUint32(buffer, crc32.Checksum(stored.Data, Crc32cTable))
+	buffer = byteOrder.AppendUint32(buffer, crc32.Checksum(stored.Data, CRC32CTable))
 	buffer = append(buffer, stored.Key[:]...)
 	s.WriteChecksum(buffer[len(buffer)-EntryHeaderSize:], offset)
 	return buffer
@@ -110,7 +109,7 @@ func mayBeEntryHeader(encoded []byte) bool {
 
 // IsIntactEntry reports whether encoded, which has the length of the expected entry, is that entry.
 func (s Salt) IsIntactEntry(encoded []byte, expected Entry) bool {
-	return s.IsMatchingHeader(encoded, expected, crc32.Checksum(encoded[EntryHeaderSize:], Crc32cTable))
+	return s.IsMatchingHeader(encoded, expected, crc32.Checksum(encoded[EntryHeaderSize:], CRC32CTable))
 }
 
 // IsMatchingHeader reports whether encoded starts with the header of the expected entry, whose data has dataChecksum.

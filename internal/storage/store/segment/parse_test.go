@@ -76,7 +76,7 @@ func TestOneDamagedByteBesideBlankSectorsIsNoTornWrite(t *testing.T) {
 	} {
 		data := slices.Clone(original)
 		testCase.change(data)
-		if actual := isDamagedData(data, offset, record.ComputeKey(original), crc32.Checksum(original, Crc32cTable)); actual != testCase.expected {
+		if actual := isDamagedData(data, offset, record.ComputeKey(original), crc32.Checksum(original, CRC32CTable)); actual != testCase.expected {
 			t.Errorf("%s: isDamagedData = %t, expected %t", name, actual, testCase.expected)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
+// ErrChecksum reports that a read returned every byte of a copy, and that they are wrong.
 var ErrChecksum = errors.New("checksum mismatch")
 
 // CheckLevel is what a read verifies. Each level includes those before it.
@@ -41,6 +42,7 @@ func (c *FileCache) ReadAt(owner *File, buffer []byte, target Extent, level Chec
 	return content, err
 }
 
+// ReadCopy returns the data of entry, verified as level requires.
 func (c *FileCache) ReadCopy(owner *File, entry Entry, level CheckLevel) ([]byte, error) {
 	var buffer []byte
 	if size := level.GetReadExtent(entry.GetExtent()).GetLength(); level >= CheckDevice {

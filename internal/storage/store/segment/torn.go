@@ -32,7 +32,7 @@ func isDamagedData(data []byte, offset uint32, key record.Key, checksum uint32) 
 		return true
 	}
 	// The difference of the checksums is the CRC of the error alone. Undoing the steps of the CRC leaves the error at its index.
-	difference := checksum ^ crc32.Checksum(data, Crc32cTable)
+	difference := checksum ^ crc32.Checksum(data, CRC32CTable)
 	for index := len(data) - 1; index >= 0 && difference != 0; index-- {
 		for range 8 {
 			difference = difference<<1 ^ difference>>31*(crc32.Castagnoli<<1&math.MaxUint32|1)
