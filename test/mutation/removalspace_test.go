@@ -26,12 +26,12 @@ func init() {
 		{"a blocked compaction is not reported", byStore("TestBlockedCompactionIsReportedUntilItSucceeds"), []edit{
 			{"storage/store/compaction/rewriter.go", "r.recordReclaimResult(stepCompaction, err)", ""},
 		}},
-		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "c.editState(best).urgentWasteDivisor = divisor", ""}}},
+		{"a thin surplus is never compacted", byStore("TestThinSurplusIsPrunedOnAFullFilesystem"), []edit{{space, "editState(best).urgentWasteDivisor = divisor", ""}}},
 		{"small outputs keep their padding", byStore("TestPruningOfTinyRecordsGainsSpace"), []edit{
-			{"storage/store/compaction/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}, {space, "c.editState(best).urgentWasteDivisor = divisor", ""},
+			{"storage/store/compaction/job.go", " && paddingBytes <= leastBytes", " && leastBytes >= 0"}, {space, "editState(best).urgentWasteDivisor = divisor", ""},
 		}},
 		{"obsolete tombstones stay while space is short", byStore("TestShortSpaceDropsObsoleteTombstones"), []edit{
-			{"storage/store/catalog/tombstones.go", "c.isSpaceShort.Load()", "false"}, {space, "c.editState(best).urgentWasteDivisor = divisor", ""},
+			{"storage/store/catalog/tombstones.go", "c.isSpaceShort.Load()", "false"}, {space, "editState(best).urgentWasteDivisor = divisor", ""},
 		}},
 		{"footers pay for no thin surplus", byStore("TestVeryThinSurplusIsPrunedWithTheSpaceOfFooters"), []edit{keepFooters}},
 		{"footers replace no lost reserve", byStore("TestStoreWithoutAReserveFreesSpace"), []edit{keepFooters}},

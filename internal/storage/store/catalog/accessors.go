@@ -6,14 +6,14 @@ import (
 )
 
 // These methods give other packages read access to the fields of a Segment, which describes them.
-// The caller holds the mutex, and must not modify a returned slice.
+// The caller holds the mutex. It must not modify a result, or use that of GetDead after it has released the mutex.
 
 func (g *Segment) GetBounds() record.Range          { return g.bounds }
 func (g *Segment) GetCataloged() Entry              { return g.cataloged }
 func (g *Segment) GetChargedBytes() int64           { return g.chargedBytes }
 func (g *Segment) GetDamagedCount() int64           { return g.damagedCount }
 func (g *Segment) GetDataEnd() uint32               { return g.dataEnd }
-func (g *Segment) GetDead() segment.DeadSpace       { return g.dead }
+func (g *Segment) GetDead() *segment.DeadSpace      { return &g.dead }
 func (g *Segment) GetFooterSpans() []segment.Extent { return g.footerSpans }
 func (g *Segment) GetGaps() GapSet                  { return g.gaps }
 func (g *Segment) IsRestored() bool                 { return g.isRestored }

@@ -1,5 +1,5 @@
 // Package catalog knows which segments a store has and which of their bytes are live, and keeps that durable in the
-// tombstone log, its mirror and the ends file. Only this package modifies a Segment or the index.
+// tombstone log, its mirror and the ends file. Only this package modifies the index and those facts.
 //
 // Invariants:
 //   - Every data byte of a segment belongs to an indexed entry, to a pending removal, to a tombstone, or to a gap.

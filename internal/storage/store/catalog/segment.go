@@ -18,10 +18,12 @@ const (
 	StateInstalling       // a rewrite is about to give it its final name
 )
 
-// Segment describes one file. Only this package modifies it. Catalog.Mutex protects state and every field after it,
+// Segment describes one file. Only this package modifies its unexported fields. Catalog.Mutex protects state and every field after it,
 // so the caller of a method holds that mutex unless the field is constant.
 type Segment struct {
 	segment.File
+	// CompactorState belongs to package compaction, whose type for it is private. A map there would slow every pass over the segments.
+	CompactorState any
 
 	state State
 	// seal, which is set in StateAppending, returns once the writer has sealed the segment.

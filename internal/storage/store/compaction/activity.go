@@ -70,7 +70,7 @@ func (c *Compactor) RecordBatchRead(totalBytes int64) {
 
 // RecordAppend precedes Extend for an append to target, and reports whether that follows a pause. The caller holds the mutex.
 func (c *Compactor) RecordAppend(target *catalog.Segment, now sched.Instant) (followsPause bool) {
-	state := c.editState(target)
+	state := editState(target)
 	followsPause = target.GetDataEnd() == 0 || now.Sub(state.lastWriteAt) >= IdleTimeout/2
 	state.lastWriteAt = now
 	return followsPause

@@ -51,8 +51,7 @@ type Compactor struct {
 	// isSpaceRequested is set by a removal that lacks space, and cleared by the rewriter.
 	isSpaceRequested atomic.Bool
 
-	// The catalog's mutex protects the fields below. states has no unlinked segment.
-	states map[segment.ID]*compactionState
+	// The catalog's mutex protects the fields below.
 	// unlinkedBytes is the space of unlinked segments that the filesystem may not count as free yet.
 	unlinkedBytes    int64
 	unfinishedOutput unfinishedOutput
@@ -76,7 +75,7 @@ type Compactor struct {
 	reclaimFailures     [reclaimStepCount]failureStreak
 }
 
-// compactionState is what the compactor tracks about one segment.
+// compactionState is what the compactor tracks about one segment, in its CompactorState.
 type compactionState struct {
 	// urgentWasteDivisor, unless zero, replaces WasteDivisor, because removals have run out of space.
 	urgentWasteDivisor int64
@@ -100,7 +99,7 @@ func New(runtime sched.Runtime, device *disk.Disk, account *quota.Account, files
 	return &Compactor{
 		runtime: runtime, account: account, options: options, disk: device, files: files, catalog: source, recovery: recoverer, scheduling: scheduler, signals: signals,
 		holeMutex: sched.NewMutex(runtime), admissionMutex: sched.NewMutex(runtime),
-		states: map[segment.ID]*compactionState{}, isPunchUnsupported: !device.FS.CanPunchHoles(),
+		isPunchUnsupported: !device.FS.CanPunchHoles(),
 	}
 }
 
@@ -110,23 +109,23 @@ func (c *Compactor) Prepare() {
 	c.activity.recordTransfer(c.runtime.Now()) // A node that returns is about to be challenged.
 }
 
-// getState returns a copy of the state of g. The caller holds the mutex.
-func (c *Compactor) getState(g *catalog.Segment) compactionState {
-	if state := c.states[g.ID]; state != nil {
-		return *state
+// initialState is the state of a segment before its first editState. It is constant.
+var initialState compactionState
+
+// getState returns the state of g, which the caller must not modify. The caller holds the mutex.
+func getState(g *catalog.Segment) *compactionState {
+	if state, exists := g.CompactorState.(*compactionState); exists {
+		return state
 	}
-	return compactionState{}
+	return &initialState
 }
 
-// editState returns the state of g for a modification, which has no effect if g is unlinked. The caller holds the mutex for writing.
-func (c *Compactor) editState(g *catalog.Segment) *compactionState {
-	state := c.states[g.ID]
-	if state == nil {
-		if state = new(compactionState); c.catalog.GetSegment(g.ID) != nil {
-			c.states[g.ID] = state
-		}
+// editState returns the state of g for a modification. The caller holds the mutex for writing.
+func editState(g *catalog.Segment) *compactionState {
+	if g.CompactorState == nil {
+		g.CompactorState = new(compactionState)
 	}
-	return state
+	return getState(g)
 }
 
 // RunBetweenHoles calls run while no hole or footer drop is changing the stamp of a segment.
@@ -144,7 +143,7 @@ func (c *Compactor) GetProgress() progress {
 	result := progress{PendingRewriteBytes: c.pendingRewriteBytes.Load(), CompactedBytes: c.compactedBytes}
 	result.UnreclaimedBytes = c.unlinkedBytes + c.unfinishedOutput.removedBytes + c.catalog.GetObsoleteLogBytes() + c.disk.GetLeftoverBytes()
 	for _, current := range c.catalog.GetSegments() {
-		if result.UnreclaimedBytes += c.getUnreclaimedBytes(current); c.getState(current).isFooterDropDue {
+		if result.UnreclaimedBytes += c.getUnreclaimedBytes(current); getState(current).isFooterDropDue {
 			result.UnreclaimedBytes += current.GetFooterBytes()
 		}
 	}

@@ -30,8 +30,8 @@ func getShortPrefix(key *record.Key) uint32 { return uint32(index.GetPrefix(key)
 // startDraining marks those of sources that have nothing to reclaim. The caller holds the mutex, as for every function below.
 func (c *Compactor) startDraining(sources []*catalog.Segment) {
 	for _, source := range sources {
-		if c.getState(source).drain == nil && c.getUnreclaimedBytes(source) == 0 {
-			c.editState(source).drain = &drain{}
+		if getState(source).drain == nil && c.getUnreclaimedBytes(source) == 0 {
+			editState(source).drain = &drain{}
 		}
 	}
 }
@@ -52,7 +52,7 @@ func (c *Compactor) reclaimFromDrains(removed segment.Entry, owner *catalog.Segm
 
 // reclaimFromDrain makes source an ordinary segment again if holes cannot free enough of its removed records.
 func (c *Compactor) reclaimFromDrain(source *catalog.Segment, removed segment.Extent) {
-	draining := c.getState(source).drain
+	draining := getState(source).drain
 	if draining == nil {
 		return
 	}
@@ -61,13 +61,13 @@ func (c *Compactor) reclaimFromDrain(source *catalog.Segment, removed segment.Ex
 		draining.holes, draining.remainderBytes = append(draining.holes, hole), draining.remainderBytes-hole.GetLength()
 	}
 	if c.isPunchUnsupported || draining.remainderBytes > int64(source.GetDataEnd())/WasteDivisor {
-		c.editState(source).drain = nil
+		editState(source).drain = nil
 	}
 }
 
 // recordMove notes the old copy of a record that a rewrite has moved, if its segment is draining.
 func (c *Compactor) recordMove(original segment.Entry) {
-	if c.getState(c.catalog.GetSegment(original.Segment)).drain != nil {
+	if getState(c.catalog.GetSegment(original.Segment)).drain != nil {
 		c.movedCopies = append(c.movedCopies, movedCopy{getShortPrefix(&original.Key), original.Location})
 	}
 }

@@ -53,7 +53,7 @@ func (c *Compactor) RequestFooterDrops() {
 	candidates := slices.DeleteFunc(slices.Clone(c.catalog.GetSegments()), func(g *catalog.Segment) bool {
 		shares[g] = float64(g.GetFooterBytes()) / float64(max(g.GetDataEnd(), 1))
 		// Only its footer has the key of a damaged or unread entry.
-		return !g.GetCataloged().IsSealed || c.getState(g).drain != nil || g.IsRestored() || !g.IsIntact() || shares[g] == 0
+		return !g.GetCataloged().IsSealed || getState(g).drain != nil || g.IsRestored() || !g.IsIntact() || shares[g] == 0
 	})
 	slices.SortStableFunc(candidates, func(a, b *catalog.Segment) int { return cmp.Compare(shares[b], shares[a]) })
 	var totalBytes, freedBytes, scanBytes int64
@@ -64,7 +64,7 @@ func (c *Compactor) RequestFooterDrops() {
 		if freedBytes >= min(footerDropBytes, totalBytes/2) || scanBytes >= maxScanBytes {
 			break
 		}
-		c.editState(current).isFooterDropDue = true
+		editState(current).isFooterDropDue = true
 		freedBytes, scanBytes = freedBytes+current.GetFooterBytes(), scanBytes+current.GetLiveBytes()
 	}
 	c.signals.Reclaim.Notify()
@@ -80,12 +80,12 @@ func (c *Compactor) HasRequestedFooterDrops() bool {
 // dropFooters drops the requested footers. Only the reclaimer calls it.
 func (c *Compactor) dropFooters() (err error) {
 	c.catalog.Mutex.RLock()
-	due := slices.DeleteFunc(slices.Clone(c.catalog.GetSegments()), func(g *catalog.Segment) bool { return !c.getState(g).isFooterDropDue })
+	due := slices.DeleteFunc(slices.Clone(c.catalog.GetSegments()), func(g *catalog.Segment) bool { return !getState(g).isFooterDropDue })
 	c.catalog.Mutex.RUnlock()
 	for _, target := range due {
 		err = errors.Join(err, c.DropFooter(target))
 		c.catalog.Mutex.Lock()
-		c.editState(target).isFooterDropDue = false
+		editState(target).isFooterDropDue = false
 		c.catalog.Mutex.Unlock()
 	}
 	return err

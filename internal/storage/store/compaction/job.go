@@ -67,7 +67,7 @@ func (c *Compactor) startJob(job *rewriteJob, maxBytes int64) *rewriteJob {
 func (c *Compactor) endJob(job *rewriteJob) {
 	c.catalog.UpdateInBatches(len(job.sources), func(index int) {
 		if source := job.sources[index]; !source.IsDead() {
-			c.editState(source).drain = nil
+			editState(source).drain = nil
 		}
 		if !job.isCompaction {
 			c.movedCopies = nil

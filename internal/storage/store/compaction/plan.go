@@ -47,12 +47,12 @@ func (c *Compactor) planCompaction(now sched.Instant, awaitedKeys record.RangeSe
 			continue
 		}
 		pause := c.getRemovalPause(current)
-		remaining := min(c.getState(current).lastRemovalAt.Add(pause), c.getState(current).firstRemovalAt.Add(maxPauseCount*pause)).Sub(now)
-		if c.getState(current).lastRemovalAt <= c.removalsEndedAt {
+		remaining := min(getState(current).lastRemovalAt.Add(pause), getState(current).firstRemovalAt.Add(maxPauseCount*pause)).Sub(now)
+		if getState(current).lastRemovalAt <= c.removalsEndedAt {
 			remaining = 0
 		}
 		if c.mayHoldRecords(current, awaitedKeys) {
-			remaining = max(remaining, c.getState(current).firstHoleAt.Add(MaxJoinWait).Sub(now))
+			remaining = max(remaining, getState(current).firstHoleAt.Add(MaxJoinWait).Sub(now))
 		}
 		if remaining > 0 {
 			timeout = min(timeout, remaining)
@@ -80,7 +80,7 @@ func (c *Compactor) measureBacklog(kind segment.Kind) (b backlog) {
 		if current.Kind != kind || current.GetLiveCount() == 0 || !c.canRewrite(current) {
 			continue
 		}
-		b.segments, b.lastWriteAt = append(b.segments, current), max(b.lastWriteAt, c.getState(current).lastWriteAt)
+		b.segments, b.lastWriteAt = append(b.segments, current), max(b.lastWriteAt, getState(current).lastWriteAt)
 		b.bytes, b.smallBytes, b.recordCount = b.bytes+current.GetLiveBytes(), b.smallBytes+current.GetSmallBytes(), b.recordCount+current.GetLiveCount()
 		if current.GetState() == catalog.StateSealed && current.GetLiveBytes() < c.options.getMinSortBytes() {
 			b.tinySegments = append(b.tinySegments, current)

@@ -87,11 +87,10 @@ func (c *Compactor) unlinkSegment(dead *catalog.Segment) error {
 	c.files.Evict(&dead.File)
 	c.catalog.Mutex.Lock()
 	defer c.catalog.Mutex.Unlock()
-	if c.getState(dead).drain == nil {
+	if getState(dead).drain == nil {
 		c.unlinkedBytes += dead.GetChargedBytes()
 	}
 	c.catalog.RemoveSegment(dead)
-	delete(c.states, dead.ID)
 	c.layoutVersion++
 	return nil
 }
@@ -136,7 +135,7 @@ func (c *Compactor) truncateDeadTail(target *catalog.Segment) error {
 func (c *Compactor) punchHoles(target *catalog.Segment) error {
 	c.catalog.Mutex.RLock()
 	holes, isSealed := target.GetDead().Holes, target.GetState() == catalog.StateSealed
-	awaitsCompaction, draining := c.needsCompaction(target) && !c.isCompactionBlocked, c.getState(target).drain
+	awaitsCompaction, draining := c.needsCompaction(target) && !c.isCompactionBlocked, getState(target).drain
 	var removed segment.ExtentSet
 	if draining != nil {
 		removed = removed.Add(draining.holes...)
@@ -154,7 +153,7 @@ func (c *Compactor) punchHoles(target *catalog.Segment) error {
 	c.catalog.Mutex.Lock()
 	defer c.catalog.Mutex.Unlock()
 	if draining.holes = slices.DeleteFunc(draining.holes, removed.Covers); c.isPunchUnsupported {
-		c.editState(target).drain = nil
+		editState(target).drain = nil
 		c.signals.Rewrite.Notify()
 	}
 	return nil

@@ -115,13 +115,13 @@ func (c *Compactor) RequestEarlyCompaction(spare quota.Spare) (best *catalog.Seg
 	defer c.catalog.Mutex.Unlock()
 	for _, current := range c.catalog.GetSegments() {
 		// The footer that seals an open segment can exceed the spare space.
-		isEligible := current.GetState() == catalog.StateSealed && c.getState(current).drain == nil && c.canRewrite(current) && c.getMovableBytes(current) > 0 && current.HasUrgentWaste(divisor)
+		isEligible := current.GetState() == catalog.StateSealed && getState(current).drain == nil && c.canRewrite(current) && c.getMovableBytes(current) > 0 && current.HasUrgentWaste(divisor)
 		if isEligible && (best == nil || current.GetDeadShare() > best.GetDeadShare()) {
 			best = current
 		}
 	}
 	if best != nil {
-		c.editState(best).urgentWasteDivisor = divisor
+		editState(best).urgentWasteDivisor = divisor
 		c.signals.Rewrite.Notify()
 	}
 	return best

@@ -25,7 +25,7 @@ func (c *Compactor) Remove(keys []record.Key) *Removal {
 			return
 		}
 		removal.copies = append(removal.copies, entry.Location)
-		state := c.editState(owner)
+		state := editState(owner)
 		if now.Sub(state.lastRemovalAt) > c.getRemovalPause(owner) {
 			state.firstRemovalAt = now
 		}

@@ -102,7 +102,7 @@ func (r *rewriter) regainStateReserve(now sched.Instant) time.Duration {
 	var delay time.Duration
 	r.catalog.Mutex.RLock()
 	for _, current := range r.catalog.GetSegments() {
-		delay = max(delay, r.getState(current).lastRemovalAt.Add(removalSpaceTimeout).Sub(now))
+		delay = max(delay, getState(current).lastRemovalAt.Add(removalSpaceTimeout).Sub(now))
 	}
 	r.catalog.Mutex.RUnlock()
 	if delay > 0 {

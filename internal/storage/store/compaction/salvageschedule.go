@@ -38,14 +38,14 @@ func (c *Compactor) salvageSegments() time.Duration {
 // attemptSalvage salvages source unless its retry is not due, and returns the time of that retry. A read error or a lack of room schedules another.
 func (c *Compactor) attemptSalvage(source *catalog.Segment) (retryAt sched.Instant) {
 	c.catalog.Mutex.RLock()
-	retryAt = c.getState(source).salvageRetryAt
+	retryAt = getState(source).salvageRetryAt
 	c.catalog.Mutex.RUnlock()
 	if c.runtime.Now() < retryAt || c.recovery.SalvageSegment(source, c.measureMaxSalvageBytes) == nil {
 		return retryAt
 	}
 	c.catalog.Mutex.Lock()
 	defer c.catalog.Mutex.Unlock()
-	state := c.editState(source)
+	state := editState(source)
 	state.salvageBackoff.First, state.salvageBackoff.Max = time.Second, recovery.MaxReloadDelay
 	state.salvageRetryAt = c.runtime.Now().Add(state.salvageBackoff.NextDelay())
 	return state.salvageRetryAt

@@ -24,7 +24,7 @@ func (c *Compactor) getExcessWaste(g *catalog.Segment) int64 {
 		return max(vfs.BlockSize, g.GetChargedBytes()-(int64(g.GetDataEnd())-g.GetDead().Bytes))
 	}
 	wasteBytes := g.GetDead().RemainderBytes
-	if wasteBytes <= (int64(g.GetDataEnd())-g.GetDead().Bytes)/WasteDivisor+segment.EdgeBytes*(1+g.GetPinnedCount()) && !g.HasUrgentWaste(c.getState(g).urgentWasteDivisor) {
+	if wasteBytes <= (int64(g.GetDataEnd())-g.GetDead().Bytes)/WasteDivisor+segment.EdgeBytes*(1+g.GetPinnedCount()) && !g.HasUrgentWaste(getState(g).urgentWasteDivisor) {
 		return 0
 	}
 	return wasteBytes
@@ -37,23 +37,23 @@ func (c *Compactor) canRewrite(g *catalog.Segment) bool {
 }
 
 func (c *Compactor) needsCompaction(g *catalog.Segment) bool {
-	return c.getState(g).drain == nil && c.canRewrite(g) && c.getExcessWaste(g) > 0 && c.getMovableBytes(g) > 0
+	return getState(g).drain == nil && c.canRewrite(g) && c.getExcessWaste(g) > 0 && c.getMovableBytes(g) > 0
 }
 
 func (c *Compactor) needsHoles(g *catalog.Segment) bool {
-	if c.getState(g).drain != nil {
-		return len(c.getState(g).drain.holes) > 0
+	if getState(g).drain != nil {
+		return len(getState(g).drain.holes) > 0
 	}
 	return g.GetState() != catalog.StateInstalling && g.GetDead().HoleBytes > g.GetPunchedBytes() && !c.isPunchUnsupported
 }
 
 func (c *Compactor) getUnreclaimedBytes(g *catalog.Segment) int64 {
 	switch {
-	case c.getState(g).drain != nil:
-		return segment.ExtentSet(c.getState(g).drain.holes).GetLength()
+	case getState(g).drain != nil:
+		return segment.ExtentSet(getState(g).drain.holes).GetLength()
 	case g.IsDead():
 		return g.GetChargedBytes()
-	case c.needsSalvage(g) && c.getState(g).salvageRetryAt == 0:
+	case c.needsSalvage(g) && getState(g).salvageRetryAt == 0:
 		return max(vfs.BlockSize, g.GetChargedBytes()-g.GetLiveBytes())
 	case c.isPunchUnsupported && (g.HasUnsalvagedData() || len(g.GetUnreadable()) > 0 && c.recovery.AreReadErrorsPermanent()): // That part keeps the whole file.
 		return g.GetPendingDeadBytes()
