@@ -195,6 +195,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Where the time of CI goes](decisions/ci-time.md)
 - [Reviews of changed code, and the tests that cover it](decisions/code-reviews.md)
 - [Splitting the large services by job](decisions/service-split.md)
+- [Splitting the store into packages](decisions/store-split.md)
 - [Using the product from its docs alone](decisions/usage-checks.md)
 
 ## Bugs

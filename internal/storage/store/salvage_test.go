@@ -311,7 +311,7 @@ func TestUnreadableGapFailsTheScan(t *testing.T) {
 	runWithDamagedSegment(t, func(d damagedSegment) {
 		d.fs.SetBlockUnreadable(d.name, 100_000, true)
 		d.fs.DropPageCache()
-		if err := d.Store.recovery.CheckLostData(d.catalog.GetSegments()[0]); !errors.Is(err, recovery.ErrUnreadableGap) {
+		if err := d.recovery.CheckLostData(d.catalog.GetSegments()[0]); !errors.Is(err, recovery.ErrUnreadableGap) {
 			t.Errorf("the scan returned %v, expected %v", err, recovery.ErrUnreadableGap)
 		}
 	})
