@@ -54,10 +54,10 @@ func init() {
 			{"protocol/membership/statefile/stopmarker.go", "m.fs.Remove(m.name) != nil", "false"},
 		}},
 		{"a copied table has a seal", detectByTest("testing/sim", "TestCopiesOfOneCleanStopDoNotHideAStoppedHolder"), []edit{
-			{sealer, " && isSealed(s.state.tableFile)", ""},
+			{sealer, " && isSealed(s.state.TableFile)", ""},
 		}},
 		{"a copied founder has a first seal", detectByTest("testing/sim", "TestCopiesOfNewFoundersDoNotHideAStoppedHolder"), []edit{
-			{sealer, " && isSealed(s.state.firstStartFile)", ""},
+			{sealer, " && isSealed(s.state.FirstStartFile)", ""},
 		}},
 		{"the store is not compared", byDisk("older store"), []edit{{"server/node/stop.go", "hash.Write(page[index].Key[:])", "_ = index"}}},
 		{"no start is clean", byDisk("clean stop"), []edit{{sealer, "localState.Ledger.ConfirmSeal()", ""}}},

@@ -10,7 +10,7 @@ func init() {
 			{"protocol/membership/service.go", " Unconfirmed: saved.Unconfirmed,", ""},
 		}},
 		{"confirmation is not saved", detectByTest("testing/sim", "TestConfirmationIsDurable"), []edit{
-			{"protocol/membership/pushhandler.go", "h.state.saveChanges()", "error(nil)"},
+			{"protocol/membership/pushhandler.go", "h.state.SaveChanges()", "error(nil)"},
 		}},
 		{"grant before the confirmation", detectByTest("testing/sim", "TestNewcomerServesOnNoPanelUntilConfirmed"), []edit{
 			{"protocol/membership/grantor.go", " && !localState.IsActivationUnconfirmed", ""},

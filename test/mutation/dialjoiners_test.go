@@ -6,7 +6,7 @@ func init() {
 			{"protocol/membership/probe/prober.go", "p.client.Runtime.Go(func() { p.runJoinerDials(heartbeatInterval) })", ""},
 		}},
 		{"a displaced member does not dial the joiner", detectByTest("protocol/membership", "TestEveryAffectedMemberListsTheJoiner"), []edit{
-			{"protocol/membership/memberview/panel.go", "activeCount <= quorum.PanelSize;", "activeCount < 0;"},
+			{"protocol/membership/memberview/panel.go", "member.Position() != v.Self.Position() && addIfJoining(member)", "member != nil"},
 		}},
 	})
 }

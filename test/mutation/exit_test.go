@@ -6,7 +6,7 @@ func init() {
 			{"protocol/membership/self.go", "if event.IsExit() {", "if false {"},
 		}},
 		{"exit is not in the saved table", detectByTest("protocol/membership", "TestExitIsDurableWhenPublished"), []edit{
-			{"protocol/membership/statestore.go", "s.saveState(false, unpublished)", "s.saveState(false)"},
+			{"protocol/membership/statestore/store.go", "s.saveState(false, unpublished)", "s.saveState(false)"},
 		}},
 		{"source agrees before it has saved an eviction", detectByTest("testing/sim", "TestForgottenEvictionsGiveNoAbsentVote"), []edit{
 			{"protocol/replication/comparison/summary.go", "s.Membership.SaveRemovals() != nil", "false"},

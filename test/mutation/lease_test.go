@@ -33,10 +33,10 @@ func init() {
 			{"rules/lease/holder.go", " && !isRolledBack", " && (true || isRolledBack)"},
 		}},
 		{"the saved counter never grows", detectByTest("testing/sim", "TestCutOffMembersNoticeOlderBackups"), []edit{
-			{"protocol/membership/statestore.go", "s.counter.Add(1)", ""},
+			{"protocol/membership/statestore/store.go", "s.counter.Add(1)", ""},
 		}},
 		{"a restart resets the saved counter", detectByTest("testing/sim", "TestOutageBesideThreeRunningMembersNeedsNoRevocation"), []edit{
-			{"protocol/membership/statestore.go", "max(states[len(states)-1].Counter, 1)", "1"},
+			{"protocol/membership/statestore/store.go", "max(states[len(states)-1].Counter, 1)", "1"},
 		}},
 		{"raised incarnation keeps its basis", detectByTest("rules/lease", "TestLapsedLeaseResumesOnlyWithItsBasis"), []edit{
 			{"rules/lease/holder.go", "!r.isBasisSuperseded() && ", ""},

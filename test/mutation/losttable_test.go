@@ -10,10 +10,10 @@ func init() {
 			{"protocol/membership/localstate.go", "s.IsTableCurrent && !s.MayLackTombstones", "s.IsTableCurrent"},
 		}},
 		{"the first-start file stays", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
-			{"protocol/membership/statestore.go", "s.firstStartFile.Remove()", "error(nil)"},
+			{"protocol/membership/statestore/store.go", "s.FirstStartFile.Remove()", "error(nil)"},
 		}},
 		{"a damaged log or vote file is only skipped", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
-			{"protocol/membership/statestore.go", "states[len(states)-1].IsProvisional = true", ""},
+			{"protocol/membership/statestore/store.go", "states[len(states)-1].IsProvisional = true", ""},
 		}},
 		{"a restart establishes a lost table", detectByTest("protocol/membership", "TestFoundersWithLostTablesStartNoNetwork"), []edit{
 			{"protocol/membership/persist.go", "IsProvisional: p.directory.tableState != lifecycle.TableEstablished,", ""},
@@ -28,7 +28,7 @@ func init() {
 			{"rules/lifecycle/table.go", "quorum.OverOneThird(panelSize)", "quorum.OneThird(panelSize)"},
 		}},
 		{"a lease precedes the save of a recovered table", detectByTest("protocol/membership", "TestRecoveredTableIsSavedBeforeTheLease"), []edit{
-			{"protocol/membership/directory.go", "d.state.saveChanges()", "error(nil)"},
+			{"protocol/membership/directory.go", "d.state.SaveChanges()", "error(nil)"},
 		}},
 		{"a lost table grants leases", detectByTest("protocol/membership", "TestLostTableNeitherGrantsNorTakesALease"), []edit{
 			{"protocol/membership/grantor.go", " && g.directory.tableState.AllowsLeases()", ""},

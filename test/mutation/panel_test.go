@@ -30,7 +30,7 @@ func init() {
 			{"protocol/membership/grantor.go", "!reply.EvictionSigned && ", ""},
 		}},
 		{"eviction vote is not saved", detectByTest("testing/sim", "TestEvictionSignerGrantsNoLease"), []edit{
-			{"protocol/membership/evictionvote.go", "v.state.saveVotes()", "error(nil)"},
+			{"protocol/membership/evictionvote.go", "v.state.SaveVotes()", "error(nil)"},
 		}},
 		{"eviction on 10 votes", detectByTest("testing/sim", "TestEvictionNeedsTwoThirdsOfPanel/10 signers"), []edit{
 			{"protocol/membership/eviction.go", "IsPanelQuorum(len(votes),", "IsPanelQuorum(len(votes)+1,"},

@@ -19,10 +19,10 @@ func init() {
 			{rules, "x.hasFounderMajority && ", ""},
 		}},
 		{"newcomers bound the revoked holders", detectByTest("rules/revocation", "TestHoldersIncludeTheRevokedMembersOfTheOldGroup"), []edit{
-			{rules, " && isPermanentFounder(nearby[nearerCount])", ""},
+			{rules, " && isPermanentFounder(nearby[nearerCount].Summarize())", ""},
 		}},
 		{"hidden newcomers displace revoked holders", detectByTest("testing/sim", "TestGrowthDoesNotOutlastPendingRevocations/5 revoked"), []edit{
-			{rules, " && !member.IsHiddenFromRevoked()", ""},
+			{rules, " && !member.IsHiddenFromRevoked", ""},
 		}},
 		{"silent members are no part of an unaware quorum", detectByTest("testing/sim", "TestGrowthDoesNotOutlastPendingRevocations/3 revoked and 2 silent"), []edit{
 			{"rules/revocation/oldgroup.go", "len(g.Holders)+silentCount", "len(g.Holders)"},

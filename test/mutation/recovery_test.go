@@ -79,7 +79,7 @@ func init() {
 			{"protocol/membership/generation.go", "snapshot.Generation <= current", "snapshot.Generation < current"},
 		}},
 		{"a generation drops the revocations", inMembership("TestRecoveryKeepsARevocationThatTheAuthorityLacks"), []edit{
-			{"protocol/membership/generation.go", "range previous.Members {", "range previous.Members[:0] {"},
+			{"protocol/membership/generation.go", "previous.ListEveryRevocation()", "previous.ListEveryRevocation()[:0]"},
 		}},
 	})
 }

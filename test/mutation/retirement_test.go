@@ -96,7 +96,7 @@ func init() {
 			{"server/snapshotter/coverage.go", "coveringCount < quorum.Intersecting", "coveringCount < quorum.Intersecting-1"},
 		}},
 		{"a release's archive is not loaded", byMembership("TestArchiveOfAReleaseMovesIntoTheTable"), []edit{
-			{"protocol/membership/persist.go", "p.loadMembers(archived)", "_ = archived"},
+			{"protocol/membership/persist.go", "p.loadMembers(saved.Archived)", ""},
 		}},
 	})
 }

@@ -27,7 +27,7 @@ func init() {
 			{"protocol/membership/service.go", "if s.isDiskFailed() {", "if false {"},
 		}},
 		{"a returned founder is taken for a newcomer", detectByTest("protocol/membership", "TestReturnedFounderIsListedAsReturning"), []edit{
-			{"protocol/membership/publish.go", " || incarnation == 1 && b.directory.isFounder[member.Position()]", ""},
+			{"protocol/membership/memberview/roster.go", " || incarnation == 1 && isFounder(member.Position)", ""},
 		}},
 		{"the network file's addresses are not dialed", detectByTest("peer/rpc", "TestStableAddressesAreDialedToo"), []edit{
 			{"peer/rpc/client.go", "c.listAddresses(peer)", "peer.Addresses"},

@@ -12,7 +12,7 @@ func init() {
 			{"protocol/membership/heartbeat.go", " && reply.Position == message.Peer.Position()", ""},
 		}},
 		{"a tombstone hides the present position of its key", detectByTest("protocol/membership", "TestSecondPositionWaitsForTheEvictionOfTheFirst"), []edit{
-			{"protocol/membership/membertable/sharedkey.go", "(*identity.Member).IsPresent,", "func(m *identity.Member) bool { return !m.IsPresent() },"},
+			{"protocol/membership/membertable/sharedkey.go", "member.IsPresent() && !sender.IsPresent()", "!member.IsPresent() && sender.IsPresent()"},
 		}},
 	})
 }

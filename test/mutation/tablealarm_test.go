@@ -3,10 +3,10 @@ package mutation
 func init() {
 	registerMutations("tablealarm", []mutation{
 		{"an unsaved member table raises no alarm", detectByTest("testing/sim", "TestUnsavedMemberTableRaisesAnAlarm"), []edit{
-			{"protocol/membership/statestore.go", "s.saveError.Store(&err)", ""},
+			{"protocol/membership/statestore/store.go", "s.saveError.Store(&err)", ""},
 		}},
 		{"a failed save of the member table is not repeated", detectByTest("testing/sim", "TestUnsavedMemberTableRaisesAnAlarm"), []edit{
-			{"protocol/membership/statestore.go", " || s.saveError.Load() != nil", ""},
+			{"protocol/membership/statestore/store.go", " || s.saveError.Load() != nil", ""},
 		}},
 	})
 }

@@ -30,11 +30,11 @@ func init() {
 		}},
 		{"unknown returner is ignored", detectByTest("rules/voting", "TestNearbyEvictions"), []edit{{"rules/voting/verdict.go", "s.appendSilentReturners(verdict.Silent)", "verdict.Silent"}}},
 		{"report omits nearby evictions", detectByTest("testing/sim", "TestLossOfAWholeGroupDoesNotHideEvictedHolders/revocations after a repair"), []edit{
-			{"protocol/membership/memberview/change.go", "view.evictionIndex.derive(c.Evicted,", "view.evictionIndex.derive(nil,"},
-			{"protocol/membership/memberview/change.go", "view.Evicted = c.Evicted", ""},
+			{"protocol/membership/memberview/view.go", "v.listEvictedNear(keys, nearbyActiveCount)", "[]*identity.Member{}"},
+			{"protocol/membership/memberview/distant.go", "v.CountEvicted() > 0", "false"},
 		}},
 		{"view omits its list of evicted members", detectByTest("protocol/membership/memberview", "TestEvictionIndexAgreesWithAScan"), []edit{
-			{"protocol/membership/memberview/change.go", "view.Evicted = c.Evicted", ""},
+			{"protocol/membership/memberview/view.go", "v.walkRecords(v.roster.evicted.WalkSuccessors(", "v.walkRecords(v.roster.left.WalkSuccessors("},
 		}},
 		{"silent holder confirms a first tenure", detectByTest("rules/voting", "TestFirstTenureSinceARestartIsNotSuspect"), []edit{{"rules/voting/verdict.go", "len(v.Silent) == 0 && ", ""}}},
 		{"absent vote outlasts its lease", detectByTest("testing/sim", "TestAbsentVoteDoesNotOutlastItsLease/lapse true"), []edit{{"protocol/replica/read.go", " || latest.LeasedAt != localState.LeasedAt", ""}}},

@@ -24,18 +24,28 @@ func (s GapShare) choosePosition(positions []Position, domains domainChoice) Pos
 		chosen = positions[0]
 		chosen[0] ^= 0x80
 	default:
-		order, widths := orderIdentities(positions), make([]float64, len(positions))
+		entries, widths := listIdentityEntries(positions), make([]float64, len(positions))
+		getPoint := func(rank int) uint256 { return toUint256(positions[wrapRank(rank, len(positions))]) }
 		for rank := range widths {
-			widths[rank] = float64(order.getPoint(rank + 1).subtract(order.getPoint(rank)).w3)
+			widths[rank] = float64(getPoint(rank + 1).subtract(getPoint(rank)).w3)
 		}
-		scores := domains.raiseRepairs(s.discountOthers(scoreGaps(widths, nil), order.entries), order.entries)
+		scores := domains.raiseRepairs(s.discountOthers(scoreGaps(widths, nil), entries), entries)
 		for rank := range scores {
-			scores[rank] *= domains.computeFactor(order.entries, rank)
+			scores[rank] *= domains.computeFactor(entries, rank)
 		}
 		best := slices.Index(scores, slices.Max(scores))
-		chosen = computeMidpoint(order.getPoint(best), order.getPoint(best+1)).toBytes()
+		chosen = computeMidpoint(getPoint(best), getPoint(best+1)).toBytes()
 	}
 	return chosen
+}
+
+// listIdentityEntries returns the ring of the ascending positions, whose indexes are the slots.
+func listIdentityEntries(positions []Position) []ringEntry {
+	entries := make([]ringEntry, len(positions))
+	for slot, position := range positions {
+		entries[slot] = ringEntry{toUint256(position).getPrefix(), uint32(slot)}
+	}
+	return entries
 }
 
 // scoreGaps replaces widths with the score of each gap of a ring: its width times the total width of the windows that extend 1 to GroupSize

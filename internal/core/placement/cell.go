@@ -70,13 +70,7 @@ func (r *Ring) findWindow(key record.Key) window {
 	return w
 }
 
-func (r *Ring) toGroup(w window) Group {
-	group := make(Group, w.size, quorum.GroupSize)
-	for index := range group {
-		group[index] = r.index.positions[w.slots[index]]
-	}
-	return group
-}
+func (r *Ring) toGroup(w window) Group { return r.listPositions(w.slots[:w.size], quorum.GroupSize) }
 
 // FindGroup returns the GroupSize holders nearest to key on its ring, among those eligible for it.
 func (r *Ring) FindGroup(key record.Key) Group { return r.toGroup(r.findWindow(key)) }
@@ -89,7 +83,7 @@ func (r *Ring) ListFollowers(key record.Key, position Position) []Position {
 	members := make([]Position, 0, w.size)
 	for rank := w.lowRank; len(members) < w.size; rank++ {
 		if slot := order.getSlot(rank); slices.Contains(w.slots[:w.size], slot) {
-			members = append(members, r.index.positions[slot])
+			members = append(members, r.index.getPosition(slot))
 		}
 	}
 	if index := slices.Index(members, position); index >= 0 {
@@ -102,10 +96,10 @@ func (r *Ring) ListFollowers(key record.Key, position Position) []Position {
 // have distinct phases, except where the ring wraps. Its cost is linear in the holder count if the index has other members.
 func (r *Ring) FindPhase(key record.Key) int {
 	order, _ := r.locateKey(key)
-	rank := wrapRank(r.findWindow(key).lowRank, max(len(order.entries), 1))
-	if r.holderCount < len(r.index.positions) {
-		for _, entry := range order.entries[:rank] {
-			if !r.isHolder(entry.slot) {
+	rank := wrapRank(r.findWindow(key).lowRank, max(order.countMembers(), 1))
+	if r.Len() < r.index.countMembers() {
+		for slot := range order.walkSlotsBefore(rank) {
+			if !r.isHolder(slot) {
 				rank--
 			}
 		}
@@ -126,7 +120,7 @@ func findBoundary(low, high uint256) uint256 {
 func (r *Ring) findRun(key record.Key) window {
 	w := r.findWindow(key)
 	order, _ := r.locateKey(key)
-	for next := w.highRank + 1; w.size == quorum.GroupSize && next < w.lowRank+len(order.entries); next++ {
+	for next := w.highRank + 1; w.size == quorum.GroupSize && next < w.lowRank+order.countMembers(); next++ {
 		if !r.examineMember(order.getSlot(next), &w) {
 			continue
 		}
@@ -181,9 +175,8 @@ func (r *Ring) FindResponsibility(position Position) record.RangeSet {
 
 // UpdateResponsibility is FindResponsibility, but takes the keys from previous on the rings outside changedRings.
 func (r *Ring) UpdateResponsibility(position Position, previous, changedRings record.RangeSet) record.RangeSet {
-	index, found := slices.BinarySearchFunc(r.index.positions, position, Position.Compare)
-	slot := uint32(index)
-	if !found || !r.isHolder(slot) {
+	slot, found := r.findHolder(position)
+	if !found {
 		return nil
 	}
 	if len(changedRings) == 0 {
@@ -206,12 +199,12 @@ func (r *Ring) UpdateResponsibility(position Position, previous, changedRings re
 
 // FindKeysWithinRank returns the keys for which position is one of the rank nearest holders, whatever their reach.
 func (r *Ring) FindKeysWithinRank(position Position, rank int) (keys record.RangeSet) {
-	index, found := slices.BinarySearchFunc(r.index.positions, position, Position.Compare)
-	if !found || !r.isHolder(uint32(index)) {
+	slot, found := r.findHolder(position)
+	if !found {
 		return nil
 	}
 	for ringIndex := range r.index.rings {
-		for _, part := range r.findArc(uint32(index), ringIndex, rank, r.isHolder) {
+		for _, part := range r.findArc(slot, ringIndex, rank, r.isHolder) {
 			keys = record.AppendRange(keys, part)
 		}
 	}
@@ -224,7 +217,7 @@ func (r *Ring) findRingResponsibility(slot uint32, ringIndex int) record.RangeSe
 	ringRange, hasLimitedHolder := GetRingRange(ringIndex, r.GetRingCount()), false
 	upperBound := r.findArc(slot, ringIndex, quorum.GroupSize, func(other uint32) bool {
 		hasLimitedHolder = hasLimitedHolder || r.getReach(other).Overlaps(ringRange)
-		return r.reachIndexes[other] == unlimitedReach
+		return r.isUnlimited(other)
 	})
 	if reach := r.getReach(slot); reach != nil {
 		upperBound = upperBound.Intersect(reach)
@@ -233,7 +226,7 @@ func (r *Ring) findRingResponsibility(slot uint32, ringIndex int) record.RangeSe
 		return upperBound
 	}
 	lowerBound := upperBound.Intersect(r.findArc(slot, ringIndex, quorum.GroupSize, func(other uint32) bool {
-		return r.reachIndexes[other] == unlimitedReach || r.getReach(other).Overlaps(ringRange)
+		return r.isUnlimited(other) || r.getReach(other).Overlaps(ringRange)
 	}))
 	var examined []record.Range
 	for _, remainder := range upperBound.Subtract(lowerBound) {
@@ -252,13 +245,10 @@ func (r *Ring) findRingResponsibility(slot uint32, ringIndex int) record.RangeSe
 // were the only holders, and had an unlimited reach. That ends halfway to the groupSize-th of them on either side.
 func (r *Ring) findArc(slot uint32, ringIndex, groupSize int, isCounted func(slot uint32) bool) record.RangeSet {
 	order, ringCount := &r.index.rings[ringIndex], r.GetRingCount()
-	point := order.suffixes[slot]
-	if prefixes := r.index.prefixes[slot]; ringCount > 1 {
-		if prefixes.GetRingCount() != ringCount || !prefixes.HasRing(ringIndex) {
-			return nil
-		}
-		point = point.withPrefix(prefixes.getPrefix(ringIndex))
+	if !order.hasSlot(slot) {
+		return nil
 	}
+	point := order.getSlotPoint(slot)
 	rank, ringRange := order.findSuccessor(point), GetRingRange(ringIndex, ringCount)
 	findEnd := func(step int) (end int, found bool) {
 		end = rank

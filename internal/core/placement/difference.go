@@ -20,8 +20,7 @@ func (r *Ring) FindChangedRings(other *Ring, member RingPositions) (changed reco
 		ringRange := GetRingRange(ringIndex, r.GetRingCount())
 		slots, otherSlots := r.appendCandidates(buffer[:0], ringIndex, point), other.appendCandidates(otherBuffer[:0], ringIndex, point)
 		if !slices.EqualFunc(slots, otherSlots, func(slot, otherSlot uint32) bool {
-			return r.index.positions[slot] == other.index.positions[otherSlot] && r.index.prefixes[slot] == other.index.prefixes[otherSlot] &&
-				isSameReach(r.getReach(slot), other.getReach(otherSlot), ringRange)
+			return r.index.isSameMember(slot, other.index, otherSlot) && isSameReach(r.getReach(slot), other.getReach(otherSlot), ringRange)
 		}) {
 			changed = record.AppendRange(changed, ringRange)
 		}
@@ -36,9 +35,9 @@ func (r *Ring) appendCandidates(slots []uint32, ringIndex int, point uint256) []
 	successor := order.findSuccessor(point)
 	for _, step := range [...]int{1, -1} {
 		rank := successor + min(step, 0)
-		for visitedCount, count := 0, 0; visitedCount < len(order.entries) && count < quorum.GroupSize; visitedCount, rank = visitedCount+1, rank+step {
+		for visitedCount, count := 0, 0; visitedCount < order.countMembers() && count < quorum.GroupSize; visitedCount, rank = visitedCount+1, rank+step {
 			slot := order.getSlot(rank)
-			isUnlimited := r.reachIndexes[slot] == unlimitedReach
+			isUnlimited := r.isUnlimited(slot)
 			if isUnlimited || r.getReach(slot).Overlaps(ringRange) {
 				slots = append(slots, slot)
 			}

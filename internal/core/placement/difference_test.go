@@ -49,7 +49,7 @@ func TestFindChangedRings(t *testing.T) {
 			after = append(after, variant...)
 		}
 		ring := NewRings(ringCount, before)
-		for _, other := range []*Ring{ring.Derive(after), NewRings(ringCount, after)} {
+		for _, other := range []*Ring{ring.deriveFrom(after), NewRings(ringCount, after)} {
 			differing := listDifferingKeys(ring, other)
 			for _, holder := range holders {
 				position := holder.Position
@@ -78,7 +78,7 @@ func TestFindChangedRingsAfterAChangeOfPrefixes(t *testing.T) {
 	holders := listFounders(20, 4)
 	ring := NewRings(4, holders)
 	holders[0].Prefixes = NewRingPrefixes([]uint32{1, 2, 3, 4})
-	if actual := ring.FindChangedRings(ring.Derive(holders), NewRingPositions(holders[0].Position, holders[0].Prefixes)); !actual.Covers(record.FullRange) {
+	if actual := ring.FindChangedRings(ring.deriveFrom(holders), NewRingPositions(holders[0].Position, holders[0].Prefixes)); !actual.Covers(record.FullRange) {
 		t.Errorf("FindChangedRings() = %v, expected every key", actual)
 	}
 }

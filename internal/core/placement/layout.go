@@ -117,7 +117,7 @@ func (l *Layout) BreaksDomainRule(resident Resident) bool {
 		sorted := l.sortPositions()
 		successor, _ := slices.BinarySearchFunc(sorted, resident.Position, Position.Compare)
 		domains.bySlot = l.sortDomains(sorted)
-		return domains.measureGap(orderIdentities(sorted).entries, successor-1) <= quorum.GroupSize
+		return domains.measureGap(listIdentityEntries(sorted), successor-1) <= quorum.GroupSize
 	}
 	for ringIndex, entries := range l.planner.rings {
 		if resident.Prefixes.HasRing(ringIndex) {

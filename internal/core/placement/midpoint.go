@@ -14,7 +14,7 @@ func (r *Ring) WalkMidpoints(distance int) iter.Seq[record.Key] {
 		for ringIndex := range r.index.rings {
 			order := &r.index.rings[ringIndex]
 			points = points[:0]
-			for rank := range order.entries {
+			for rank := range order.countMembers() {
 				if r.isHolder(order.getSlot(rank)) {
 					points = append(points, order.getPoint(rank))
 				}

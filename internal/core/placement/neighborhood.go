@@ -20,7 +20,7 @@ func (r *Ring) FindNeighborhood(member RingPositions, count int) (neighborhood N
 		order := &r.index.rings[ringIndex]
 		successor := order.findSuccessor(point)
 		firstRank, lastRank := r.findLastNeighbor(order, point, successor-1, -1, count), r.findLastNeighbor(order, point, successor, 1, count)
-		found := arc{ringIndex: ringIndex, isWholeRing: lastRank-firstRank >= len(order.entries)}
+		found := arc{ringIndex: ringIndex, isWholeRing: lastRank-firstRank >= order.countMembers()}
 		if !found.isWholeRing {
 			found.first, found.last = order.getPoint(firstRank), order.getPoint(lastRank)
 		}
@@ -32,7 +32,7 @@ func (r *Ring) FindNeighborhood(member RingPositions, count int) (neighborhood N
 // findLastNeighbor walks from rank in the direction of step, and returns the rank of the count-th holder that is not at point.
 // With fewer such holders, the result is a whole ring away.
 func (r *Ring) findLastNeighbor(order *ringOrder, point uint256, rank, step, count int) int {
-	for range order.entries {
+	for range order.countMembers() {
 		if r.isHolder(order.getSlot(rank)) && order.getPoint(rank) != point {
 			count--
 		}

@@ -21,7 +21,7 @@ func TestNeighborhoodHasTheMembersThatListItsCenter(t *testing.T) {
 				members[index].Prefixes = NewRingPrefixes(prefixes)
 			}
 		}
-		ring := NewRings(ringCount, slices.Clone(members)).Derive(slices.Clone(members[:1+random.IntN(len(members))]))
+		ring := NewRings(ringCount, slices.Clone(members)).deriveFrom(slices.Clone(members[:1+random.IntN(len(members))]))
 		center := members[0]
 		neighborhood := ring.FindNeighborhood(NewRingPositions(center.Position, center.Prefixes), count)
 		for _, other := range members[1:] {

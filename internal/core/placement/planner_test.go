@@ -78,10 +78,10 @@ func measureLayout(holders []Holder) (statistics layoutStatistics) {
 	}
 	adjacentRingCounts := map[[2]uint32]int{}
 	for _, order := range ring.index.rings {
-		for rank, entry := range order.entries {
+		for rank := range order.countMembers() {
 			for distance := 1; distance <= adjacentDistance; distance++ {
-				other := order.getSlot(rank + distance)
-				adjacentRingCounts[[2]uint32{min(entry.slot, other), max(entry.slot, other)}]++
+				slot, other := order.getSlot(rank), order.getSlot(rank+distance)
+				adjacentRingCounts[[2]uint32{min(slot, other), max(slot, other)}]++
 			}
 		}
 	}

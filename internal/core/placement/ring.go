@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
+	"github.com/fenwick-commons/fenwick/internal/core/pagedarray"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 )
@@ -29,23 +31,20 @@ func (h Holder) IsNearer(key record.Key, other Holder) bool {
 
 // Ring is an immutable set of holders on all the rings of a network. Its methods take keys and key ranges, and name holders by identity.
 type Ring struct {
-	index       *positionIndex
-	holderCount int
-	// reachIndexes has, by slot, notHolder, unlimitedReach, or one more than an index in reaches.
-	reachIndexes []int32
-	reaches      []record.RangeSet
+	index *positionIndex
+	// roles and reaches are by slot. Only a member with RoleLimited has a reach.
+	roles      pagedarray.Array[Role]
+	reaches    pagedarray.Array[record.RangeSet]
+	roleCounts [roleCount]int
+	// The holders are the members with unlimitedRoles or limitedRoles.
+	unlimitedRoles, limitedRoles roleSet
 }
 
-const (
-	notHolder      = 0
-	unlimitedReach = -1
-	// An index keeps former holders, which usually return, while there is at most one for every formerHolderRatio holders.
-	formerHolderRatio = 4
-)
-
 // NewRings returns holders on ringCount rings. It reorders holders, whose positions must be distinct.
+// A holder whose prefixes are for another ring count is on no ring, unless there is only one.
 func NewRings(ringCount int, holders []Holder) *Ring {
-	return (&Ring{index: &positionIndex{rings: make([]ringOrder, ringCount)}}).Derive(holders)
+	slices.SortFunc(holders, func(a, b Holder) int { return a.Position.Compare(b.Position) })
+	return buildFlatIndex(ringCount, holders).NewRing(func(slot int) (Role, record.RangeSet) { return holders[slot].ToRoleChange().Role, holders[slot].Reach })
 }
 
 // NewRing is NewRings for one ring, on which each holder is at its identity.
@@ -60,105 +59,28 @@ func NewRingOf(positions []Position) *Ring {
 	return NewRing(holders)
 }
 
-func compareHolders(a, b Holder) int { return a.Position.Compare(b.Position) }
-
-// Derive is NewRings with the ring count of r, but faster. If the position index of r has all of holders, as it has the holders
-// of r, the result shares it, and the cost does not depend on the ring count. Otherwise the index is copied, but not sorted again.
-func (r *Ring) Derive(holders []Holder) *Ring {
-	slices.SortFunc(holders, compareHolders)
-	derived, slots := &Ring{index: r.index, holderCount: len(holders)}, r.index.findSlots(holders)
-	if slices.Contains(slots, -1) {
-		derived.index = r.index.rebuild(r.addFormerHolders(holders))
-		slots = derived.index.findSlots(holders)
-	}
-	derived.reachIndexes = make([]int32, len(derived.index.positions))
-	for index, slot := range slots {
-		if derived.reachIndexes[slot] = unlimitedReach; holders[index].Reach != nil {
-			derived.reaches = append(derived.reaches, holders[index].Reach)
-			derived.reachIndexes[slot] = int32(len(derived.reaches))
-		}
-	}
-	return derived
-}
-
-// addFormerHolders returns the ascending union of holders and the members of the index, or holders if the others are too many.
-func (r *Ring) addFormerHolders(holders []Holder) []Holder {
-	members, remaining := make([]Holder, 0, max(len(holders), len(r.index.positions)+1)), holders
-	for slot, position := range r.index.positions {
-		for len(remaining) > 0 && remaining[0].Position.Compare(position) < 0 {
-			members, remaining = append(members, remaining[0]), remaining[1:]
-		}
-		if len(remaining) == 0 || remaining[0].Position != position {
-			members = append(members, Holder{Position: position, Prefixes: r.index.prefixes[slot]})
-		}
-	}
-	if members = append(members, remaining...); (len(members)-len(holders))*formerHolderRatio > len(holders) {
-		return holders
-	}
-	return members
-}
-
-// listOtherHolders returns the holders apart from the one at position, in ascending order.
-func (r *Ring) listOtherHolders(position Position) []Holder {
-	holders := make([]Holder, 0, r.holderCount+1)
-	for slot, other := range r.index.positions {
-		if r.isHolder(uint32(slot)) && other != position {
-			holders = append(holders, Holder{Position: other, Prefixes: r.index.prefixes[slot], Reach: r.getReach(uint32(slot))})
-		}
-	}
-	return holders
-}
-
-// WithoutHolder returns a copy of r in which the member at position is eligible for no key.
-func (r *Ring) WithoutHolder(position Position) *Ring { return r.Derive(r.listOtherHolders(position)) }
-
-// WithHolder returns a copy of r in which the member at position, with prefixes, is eligible for every key.
-func (r *Ring) WithHolder(position Position, prefixes RingPrefixes) *Ring {
-	slot, isIndexed := slices.BinarySearchFunc(r.index.positions, position, Position.Compare)
-	if isIndexed && r.index.prefixes[slot] == prefixes {
-		return r.mapReaches(func(other int, reachIndex int32) int32 {
-			if other == slot {
-				return unlimitedReach
-			}
-			return reachIndex
-		})
-	}
-	holders, added := r.listOtherHolders(position), Holder{Position: position, Prefixes: prefixes}
-	index, _ := slices.BinarySearchFunc(holders, added, compareHolders)
-	return r.Derive(slices.Insert(holders, index, added))
-}
-
-// WithoutLimitedHolders returns a copy of r with only the holders that are eligible for every key.
-func (r *Ring) WithoutLimitedHolders() *Ring {
-	return r.mapReaches(func(_ int, reachIndex int32) int32 { return min(reachIndex, notHolder) })
-}
-
-// mapReaches returns a ring with the index of r, and the elements of reachIndexes that change returns.
-func (r *Ring) mapReaches(change func(slot int, reachIndex int32) int32) *Ring {
-	changed := &Ring{index: r.index, reachIndexes: make([]int32, len(r.reachIndexes)), reaches: r.reaches}
-	for slot, reachIndex := range r.reachIndexes {
-		changed.reachIndexes[slot] = change(slot, reachIndex)
-		if changed.reachIndexes[slot] != notHolder {
-			changed.holderCount++
-		}
-	}
-	return changed
-}
-
 // Len returns the number of holders.
-func (r *Ring) Len() int { return r.holderCount }
+func (r *Ring) Len() int { return r.countRoles(r.unlimitedRoles | r.limitedRoles) }
 
 // GetRingCount returns the number of rings.
 func (r *Ring) GetRingCount() int { return len(r.index.rings) }
 
-func (r *Ring) isHolder(slot uint32) bool { return r.reachIndexes[slot] != notHolder }
+// findHolder returns the slot of the holder at position, if there is one.
+func (r *Ring) findHolder(position Position) (slot uint32, found bool) {
+	slot, found = r.index.findSlot(position)
+	return slot, found && r.isHolder(slot)
+}
 
-// getReach returns nil unless the member at slot is a holder with a limited reach.
-func (r *Ring) getReach(slot uint32) record.RangeSet {
-	if index := r.reachIndexes[slot]; index > 0 {
-		return r.reaches[index-1]
+// listPositions returns those of slots, which ascend, in ascending order.
+func (r *Ring) listPositions(slots []uint32, capacity int) []Position {
+	positions := make([]Position, len(slots), capacity)
+	for index, slot := range slots {
+		positions[index] = r.index.getPosition(slot)
 	}
-	return nil
+	if len(slots) > 0 && r.index.getAdded(slots[len(slots)-1]) != nil {
+		slices.SortFunc(positions, Position.Compare)
+	}
+	return positions
 }
 
 // locateKey returns the ring of key and its point there.
@@ -174,10 +96,61 @@ func (r *Ring) WalkNearestByIdentity(point record.Key) iter.Seq[Position] {
 	return r.walkHolders(&r.index.identities, toUint256(point))
 }
 
+// WalkNearerThan is WalkNearest for the holders that rank before bound, which is on the ring of key. Its cost does not depend on
+// the distance to the next holder.
+func (r *Ring) WalkNearerThan(key record.Key, bound RingPositions) iter.Seq[Position] {
+	return func(yield func(Position) bool) {
+		order, point := r.locateKey(key)
+		boundPoint, _ := bound.getPoint(FindRingIndex(key, r.GetRingCount()))
+		for _, slot := range order.walkNearest(point) {
+			if !isNearer(point, order.getSlotPoint(slot), boundPoint) || r.isHolder(slot) && !yield(r.index.getPosition(slot)) {
+				return
+			}
+		}
+	}
+}
+
+// WalkSuccessors yields every holder once, in ascending order of identity from the first at or after position, and around.
+func (r *Ring) WalkSuccessors(position Position) iter.Seq[Position] {
+	return r.walkIdentities(position, 1)
+}
+
+// WalkPredecessors yields the holders of WalkSuccessors in the opposite order.
+func (r *Ring) WalkPredecessors(position Position) iter.Seq[Position] {
+	return r.walkIdentities(position, -1)
+}
+
+// GetHolder returns the holder with index in ascending order of identity. It takes a few nanoseconds for each member before that.
+func (r *Ring) GetHolder(index int) Position {
+	remainingCount := index
+	for slot := range r.index.identities.walkSlotsBefore(r.index.countMembers()) {
+		if !r.isHolder(slot) {
+			continue
+		} else if remainingCount == 0 {
+			return r.index.getPosition(slot)
+		}
+		remainingCount--
+	}
+	panic(fmt.Sprintf("holder index is %d, expected one below %d", index, r.Len()))
+}
+
+func (r *Ring) walkIdentities(position Position, step int) iter.Seq[Position] {
+	return func(yield func(Position) bool) {
+		order := &r.index.identities
+		rank := order.findSuccessor(toUint256(position)) + min(step, 0)
+		for range order.countMembers() {
+			if slot := order.getSlot(rank); r.isHolder(slot) && !yield(r.index.getPosition(slot)) {
+				return
+			}
+			rank += step
+		}
+	}
+}
+
 func (r *Ring) walkHolders(order *ringOrder, point uint256) iter.Seq[Position] {
 	return func(yield func(Position) bool) {
 		for _, slot := range order.walkNearest(point) {
-			if r.isHolder(slot) && !yield(r.index.positions[slot]) {
+			if r.isHolder(slot) && !yield(r.index.getPosition(slot)) {
 				return
 			}
 		}
@@ -197,7 +170,7 @@ func (r *Ring) ListNeighbors(member RingPositions, count int) []Position {
 		successor := order.findSuccessor(point)
 		for _, step := range [...]int{1, -1} {
 			rank, limit := successor+min(step, 0), len(slots)+count
-			for visitedCount := 0; visitedCount < len(order.entries) && len(slots) < limit; visitedCount, rank = visitedCount+1, rank+step {
+			for visitedCount := 0; visitedCount < order.countMembers() && len(slots) < limit; visitedCount, rank = visitedCount+1, rank+step {
 				if slot := order.getSlot(rank); r.isHolder(slot) && order.getPoint(rank) != point {
 					slots = append(slots, slot)
 				}
@@ -206,19 +179,16 @@ func (r *Ring) ListNeighbors(member RingPositions, count int) []Position {
 	}
 	slices.Sort(slots)
 	slots = slices.Compact(slots)
-	neighbors := make([]Position, len(slots))
-	for index, slot := range slots {
-		neighbors[index] = r.index.positions[slot]
-	}
-	return neighbors
+	return r.listPositions(slots, len(slots))
 }
 
 // HasFullGroups reports whether every ring has at least GroupSize holders with an unlimited reach, apart from excluded.
 func (r *Ring) HasFullGroups(excluded ...Position) bool {
-	for _, order := range r.index.rings {
+	for ringIndex := range r.index.rings {
+		order := &r.index.rings[ringIndex]
 		count := 0
-		for rank := 0; rank < len(order.entries) && count < quorum.GroupSize; rank++ {
-			if slot := order.getSlot(rank); r.reachIndexes[slot] == unlimitedReach && !slices.Contains(excluded, r.index.positions[slot]) {
+		for rank := 0; rank < order.countMembers() && count < quorum.GroupSize; rank++ {
+			if slot := order.getSlot(rank); r.isUnlimited(slot) && !slices.Contains(excluded, r.index.getPosition(slot)) {
 				count++
 			}
 		}

@@ -149,7 +149,7 @@ func TestDerivedRingsMatchNaivePlacement(t *testing.T) {
 			// The first candidate changes its prefixes, as a key does that is admitted twice from different ledgers.
 			candidates[0].Prefixes = candidates[0].Prefixes.WithKey(drawKey(random, 0))
 			holders := slices.DeleteFunc(slices.Clone(candidates), func(Holder) bool { return random.IntN(5) == 0 })
-			ring = ring.Derive(holders)
+			ring = ring.deriveFrom(holders)
 			checkAgainstNaivePlacement(t, seed, ring, holders)
 		}
 	}
@@ -166,7 +166,7 @@ func listFounders(count, ringCount int) (holders []Holder) {
 func TestDepartureAndReturnShareTheIndex(t *testing.T) {
 	holders := listFounders(20, 8)
 	before := NewRings(8, holders[:19])
-	withNewcomer := before.Derive(holders[1:])
+	withNewcomer := before.deriveFrom(holders[1:])
 	if withNewcomer.index == before.index || withNewcomer.WithHolder(holders[0].Position, holders[0].Prefixes).index != withNewcomer.index {
 		t.Error("expected a new index for a newcomer, and the same index for a member that returns")
 	}
@@ -233,8 +233,8 @@ func BenchmarkRings(b *testing.B) {
 			run  func()
 		}{
 			{"NewRings", func() { NewRings(ringCount, holders) }},
-			{"DeriveWithNewcomer", func() { smaller.Derive(holders) }},
-			{"DeriveWithSharedIndex", func() { ring.Derive(holders[1:]) }},
+			{"Newcomer", func() { smaller.WithHolder(holders[0].Position, holders[0].Prefixes) }},
+			{"Departure", func() { ring.WithoutHolder(holders[0].Position) }},
 			{"FindResponsibility", func() { ring.FindResponsibility(holders[0].Position) }},
 			{"FindGroup", func() { ring.FindGroup(record.Key(holders[rand.IntN(len(holders))].Position)) }},
 		} {
@@ -274,7 +274,7 @@ func TestChoosePositionBalancesChurn(t *testing.T) {
 func TestRingsThatShareAnIndex(t *testing.T) {
 	active, joining, absent := Holder{Position: Position{1}}, Holder{Position: Position{2}}, Holder{Position: Position{3}}
 	joining.Reach = record.RangeSet{record.Span(record.Key{2})}
-	ring := NewRing([]Holder{active, joining, absent}).Derive([]Holder{active, joining})
+	ring := NewRing([]Holder{active, joining, absent}).deriveFrom([]Holder{active, joining})
 	for name, testCase := range map[string]struct {
 		ring     *Ring
 		expected []Holder
@@ -283,7 +283,7 @@ func TestRingsThatShareAnIndex(t *testing.T) {
 		"with a former holder":    {ring.WithHolder(absent.Position, ""), []Holder{active, joining, absent}},
 		"with a limited holder":   {ring.WithHolder(joining.Position, ""), []Holder{active, {Position: joining.Position}}},
 	} {
-		if actual := testCase.ring.listOtherHolders(Position{}); !reflect.DeepEqual(actual, testCase.expected) || testCase.ring.Len() != len(actual) {
+		if actual := testCase.ring.listHolders(); !reflect.DeepEqual(actual, testCase.expected) || testCase.ring.Len() != len(actual) {
 			t.Errorf("%s: the ring has %v and length %d, expected %v", name, actual, testCase.ring.Len(), testCase.expected)
 		}
 	}

@@ -132,7 +132,11 @@ func NewRingPositions(position Position, prefixes RingPrefixes) RingPositions {
 	if prefixes == "" {
 		return RingPositions{suffix: toUint256(position)}
 	}
-	return RingPositions{prefixes: prefixes, suffix: toUint256(sha256.Sum256(position[:])).withPrefix(0)}
+	return RingPositions{prefixes: prefixes, suffix: computeSuffix(position)}
+}
+
+func computeSuffix(position Position) uint256 {
+	return toUint256(sha256.Sum256(position[:])).withPrefix(0)
 }
 
 // GetPrefixes returns the prefixes from which p was built.

@@ -47,8 +47,10 @@ func (c *cachedMember) addPublicAddress(text string, address multiaddr.Multiaddr
 
 // memberCache has the present members and the kinds of their addresses. A refresh parses only the addresses that have changed.
 type memberCache struct {
-	peers    iter.Seq[transport.Peer]
-	localKey identity.PublicKey
+	peers iter.Seq[transport.Peer]
+	// listChanges is Config.ListPeerChanges.
+	listChanges func() (transport.PeerChanges, bool)
+	localKey    identity.PublicKey
 
 	mutex   sync.Mutex // protects the fields below
 	members map[identity.PublicKey]*cachedMember
@@ -58,8 +60,8 @@ type memberCache struct {
 	expiresAt    instant
 }
 
-func newMemberCache(peers iter.Seq[transport.Peer], localKey identity.PublicKey) *memberCache {
-	return &memberCache{peers: peers, localKey: localKey, members: map[identity.PublicKey]*cachedMember{}}
+func newMemberCache(peers iter.Seq[transport.Peer], listChanges func() (transport.PeerChanges, bool), localKey identity.PublicKey) *memberCache {
+	return &memberCache{peers: peers, listChanges: listChanges, localKey: localKey, members: map[identity.PublicKey]*cachedMember{}}
 }
 
 // lockRefreshed takes mutex, and refreshes the cache if it has expired.
@@ -69,12 +71,40 @@ func (m *memberCache) lockRefreshed() {
 	if now < m.expiresAt && len(m.members) > 0 { // There is no member until the node has loaded its table.
 		return
 	}
-	m.expiresAt, m.kinds = now+memberCacheLifetime, 0
+	if m.expiresAt = now + memberCacheLifetime; m.applyChangesLocked() {
+		return
+	}
+	m.kinds = 0
 	m.refreshCount++
 	for member := range m.peers {
 		m.updateMemberLocked(member)
 	}
 	maps.DeleteFunc(m.members, func(_ identity.PublicKey, cached *cachedMember) bool { return cached.refreshCount != m.refreshCount })
+}
+
+// applyChangesLocked reports whether it has made the cache current without a scan of the member table.
+func (m *memberCache) applyChangesLocked() bool {
+	if m.listChanges == nil {
+		return false
+	}
+	changes, isComplete := m.listChanges()
+	if !isComplete || len(changes.Present)+len(changes.Absent) == 0 {
+		return isComplete
+	}
+	for _, key := range changes.Absent {
+		delete(m.members, key)
+	}
+	for _, member := range changes.Present {
+		m.updateMemberLocked(member)
+	}
+	previousKinds := m.kinds
+	m.kinds = 0
+	for _, cached := range m.members {
+		if m.kinds |= cached.kinds; m.kinds == previousKinds {
+			break
+		}
+	}
+	return true
 }
 
 func (m *memberCache) updateMemberLocked(member transport.Peer) {

@@ -51,7 +51,7 @@ func createPeers(peerCount int) []transport.Peer {
 func TestMemberCacheFollowsChanges(t *testing.T) {
 	peers := createPeers(5)
 	local, relayed, turnsPrivate, turnsPublic, departs := peers[0].PublicKey, peers[1].PublicKey, peers[2].PublicKey, peers[3].PublicKey, peers[4].PublicKey
-	cache := newMemberCache(slices.Values(peers), local)
+	cache := newMemberCache(slices.Values(peers), nil, local)
 	expectPublicKeys := func(expected ...identity.PublicKey) {
 		t.Helper()
 		actual := cache.shufflePublicKeys()
@@ -73,10 +73,29 @@ func TestMemberCacheFollowsChanges(t *testing.T) {
 	}
 }
 
+func TestMemberCacheAppliesChangesWithoutAScan(t *testing.T) {
+	peers := createPeers(5)
+	var changes transport.PeerChanges
+	isComplete := false
+	cache := newMemberCache(slices.Values(peers[:4]), func() (transport.PeerChanges, bool) { return changes, isComplete }, peers[0].PublicKey)
+	if !cache.isMember(peers[2].PublicKey) || cache.isPrivateNetwork() {
+		t.Fatal("the first refresh has not found the public member at index 2")
+	}
+	cache.peers, cache.expiresAt, isComplete = nil, 0, true
+	changes.Absent = []identity.PublicKey{peers[2].PublicKey}
+	if cache.isMember(peers[2].PublicKey) || !cache.isPrivateNetwork() {
+		t.Error("the cache still has the only public member after its departure")
+	}
+	cache.expiresAt, changes = 0, transport.PeerChanges{Present: peers[4:]}
+	if !cache.isMember(peers[4].PublicKey) || !cache.isMember(peers[1].PublicKey) || cache.isPrivateNetwork() {
+		t.Error("the cache lacks a public newcomer or an unchanged member")
+	}
+}
+
 func TestMemberCacheRefreshParsesOnlyChanges(t *testing.T) {
 	const maxAllocatedBytes = 256 << 10
 	peers := createPeers(40_000)
-	cache := newMemberCache(slices.Values(peers), identity.PublicKey{})
+	cache := newMemberCache(slices.Values(peers), nil, identity.PublicKey{})
 	allocatedBytes := uint64(math.MaxUint64) // The minimum excludes the first refresh, and the allocations of other tests' goroutines.
 	for index := range 5 {
 		peers[index].Addresses, cache.expiresAt = []string{"/dns4/moved.example.org/tcp/7420"}, 0
@@ -96,7 +115,7 @@ func TestMemberCacheRefreshParsesOnlyChanges(t *testing.T) {
 
 func BenchmarkMemberCacheRefresh(b *testing.B) {
 	peers := createPeers(40_000)
-	cache := newMemberCache(slices.Values(peers), identity.PublicKey{})
+	cache := newMemberCache(slices.Values(peers), nil, identity.PublicKey{})
 	cache.isMember(peers[0].PublicKey)
 	b.ReportAllocs()
 	for b.Loop() {

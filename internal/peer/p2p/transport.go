@@ -64,6 +64,8 @@ type Config struct {
 	NATTraversal bool
 	// ListPeers yields the current members, which may ask to be dialed. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
 	ListPeers iter.Seq[transport.Peer]
+	// ListPeerChanges, unless nil, returns what has changed in ListPeers since its previous call. It returns false if it cannot tell.
+	ListPeerChanges func() (transport.PeerChanges, bool)
 	// OnAddressesChanged, unless nil, receives each new result of GetAddresses. Calls do not overlap.
 	OnAddressesChanged func(addresses []string)
 	Logger             *slog.Logger
@@ -141,7 +143,7 @@ func New(config Config) (*Transport, error) {
 			outsiderWindows: counter{unit: "bytes of other keys' stream windows", limit: maxOutsiderWindowBytes},
 			windowGrowth:    counter{unit: "bytes of enlarged stream windows", limit: maxWindowGrowthBytes},
 		},
-		members:          newMemberCache(config.ListPeers, config.Key.Public()),
+		members:          newMemberCache(config.ListPeers, config.ListPeerChanges, config.Key.Public()),
 		requestedDials:   counter{unit: "requested dials", limit: maxRequestedDialCount},
 		getTCPState:      (*socket).getTCPState,
 		closed:           make(chan struct{}),

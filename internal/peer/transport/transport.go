@@ -53,6 +53,12 @@ type Peer struct {
 	Addresses []string
 }
 
+// PeerChanges has the members whose records have changed.
+type PeerChanges struct {
+	Present []Peer
+	Absent  []identity.PublicKey
+}
+
 // Message is a request or a reply. Neither side modifies its slices after it has been handed over,
 // and a receiver may retain them.
 type Message struct {

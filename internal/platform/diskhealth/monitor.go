@@ -134,6 +134,13 @@ func (m *Monitor) Stat(name string) (vfs.FileInfo, error) {
 	return info, m.observeRead(err)
 }
 
+// MapFile implements vfs.FS.
+func (m *Monitor) MapFile(name string) (*vfs.Mapping, error) {
+	defer m.endRead(m.beginRead())
+	mapping, err := m.FS.MapFile(name)
+	return mapping, m.observeRead(err)
+}
+
 // List implements vfs.FS.
 func (m *Monitor) List(directory string) ([]string, error) {
 	defer m.endRead(m.beginRead())

@@ -36,7 +36,7 @@ func AcquireHugeBuffer() (buffer []byte, release func()) {
 		return nil, nil
 	}
 	return mapping[getPadding(mapping, hugePageBytes):][:HugeBufferBytes], func() {
-		idle := idleHugeBuffer{mapping, time.AfterFunc(hugeBufferLifetime, func() { unmapPages(mapping) })}
+		idle := idleHugeBuffer{mapping, time.AfterFunc(hugeBufferLifetime, func() { releasePages(mapping) })}
 		idleHugeBuffers.mutex.Lock()
 		defer idleHugeBuffers.mutex.Unlock()
 		idleHugeBuffers.stack = append(idleHugeBuffers.stack, idle)

@@ -77,7 +77,6 @@ func (osFile) Prefetch(_, _ int64) {}
 
 // mapHugePages returns nil, because macOS has no transparent huge pages.
 func mapHugePages(int) []byte { return nil }
-func unmapPages([]byte)       {}
 
 // SyncFilesystem writes all modified data of every filesystem, because macOS cannot select one.
 func SyncFilesystem(string) error { return unix.Sync() }

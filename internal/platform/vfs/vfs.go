@@ -33,6 +33,8 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing, or only for reading on a read-only FS.
 	Open(name string) (File, error)
+	// MapFile returns the content of a file that is never modified in place.
+	MapFile(name string) (*Mapping, error)
 	// Stat describes what a new process would find at name: it resolves the path of the root again. The error
 	// wraps fs.ErrNotExist if name is missing, or if that path no longer leads to the root of this FS.
 	Stat(name string) (FileInfo, error)

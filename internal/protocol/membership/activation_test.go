@@ -15,13 +15,13 @@ import (
 // findAffected is View.listAffected for the first of newcomers, by a comparison of every panel of view with and without all of them.
 func findAffected(view *View, newcomers ...placement.Position) (affected []placement.Position) {
 	var before []placement.Position
-	for _, member := range view.Members {
+	for _, member := range view.ListMembers() {
 		if member.State == identity.StateActive && !slices.Contains(newcomers, member.Position()) {
 			before = append(before, member.Position())
 		}
 	}
 	oldRing, newRing := placement.NewRingOf(before), placement.NewRingOf(slices.Concat(before, newcomers))
-	for _, subject := range view.Members {
+	for _, subject := range view.ListMembers() {
 		if panel := memberview.SelectPanel(newRing, subject.Position()); slices.Contains(panel, newcomers[0]) {
 			affected = append(affected, subject.Position())
 			affected = append(affected, slices.DeleteFunc(memberview.SelectPanel(oldRing, subject.Position()), func(old placement.Position) bool { return slices.Contains(panel, old) })...)
@@ -39,7 +39,7 @@ func TestListAffectedFindsEveryChangedPanel(t *testing.T) {
 		}
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
 		for _, index := range []int{0, 1, 2, memberCount / 2, memberCount - 1} {
-			view := memberview.New(members[index], members, placement.NewRing(nil))
+			view := memberview.New(members[index], members, 1)
 			later := view.ListOtherActive()[index/2].Position()
 			var actual []placement.Position
 			for _, member := range view.ListAffected([]placement.Position{later}) {
@@ -123,7 +123,7 @@ func TestConcurrentActivationsNeedEveryDisplacedMember(t *testing.T) {
 		members := append(n.services[0].ListMembers(), fakemember.NewUnsigned(4*attempt+1, 1), fakemember.NewUnsigned(4*attempt+2, 1))
 		a, b = members[len(members)-2].Position(), members[len(members)-1].Position()
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
-		view := memberview.New(members[0], members, placement.NewRing(nil))
+		view := memberview.New(members[0], members, 1)
 		own, together := slices.Concat(findAffected(view, a), findAffected(view, b)), slices.Concat(findAffected(view, a, b), findAffected(view, b, a))
 		displaced = slices.DeleteFunc(n.listIndexes(together, true), func(index int) bool { return slices.Contains(own, n.certificates[index].Position) })
 		unaffected = n.listIndexes(together, false)

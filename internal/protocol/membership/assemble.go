@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 )
 
 // assembleService creates the jobs of a node with an empty table, and connects them. It performs no I/O.
@@ -37,7 +38,10 @@ func assembleService(config Config) *Service {
 		reporter      = new(statusReporter)
 	)
 	node, runtime := newNodeContext(config), config.Runtime
-	state, snapshots, confirmation := newStateStore(config, persister), recovery.NewSnapshotStore(newStateFile(config, "snapshot")), new(confirmationState)
+	state, snapshots, confirmation := statestore.New(statestore.Config{
+		Runtime: runtime, FS: config.FS, Account: config.Account, Logger: config.Logger, Network: config.Network,
+		Founders: config.Founders, MinBaseCount: config.MinBaseCount,
+	}, persister), recovery.NewSnapshotStore(newStateFile(config, "snapshot")), new(confirmationState)
 	copier := &removalCountCopier{nodeContext: node, directory: directory, publisher: publisher, views: views, grants: grants}
 	peerNode := &peerJobNode{
 		nodeContext: node, localStatePublisher: publisher, state: state, confirmation: confirmation, views: views, merger: merger,
@@ -53,7 +57,7 @@ func assembleService(config Config) *Service {
 		nodeContext: node, state: state, directory: directory, publisher: publisher, views: views, merger: merger, sealer: sealer,
 		exchanger: exchanger, handOver: handOver,
 	}
-	*directory = memberDirectory{nodeContext: node, state: state, table: membertable.New(0), isFounder: indexFounders(config.Network)}
+	*directory = memberDirectory{nodeContext: node, state: state, table: membertable.New(0, config.Network.GetRingCount()), isFounder: indexFounders(config)}
 	*publisher = localStatePublisher{
 		nodeContext: node, state: state,
 		heartbeatSignal: runtime.NewSignal(), coverageSignal: runtime.NewSignal(),

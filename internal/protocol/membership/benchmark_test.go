@@ -132,7 +132,7 @@ func BenchmarkWideTable(b *testing.B) {
 		{"append", func() error {
 			sequence++
 			service.storeMember(fakemember.NewUnsigned(2, sequence))
-			return service.state.saveChanges()
+			return service.state.SaveChanges()
 		}},
 		{"affected", func() error { service.GetLocalState().ListAffected(nil); return nil }},
 		{"start", func() error { _, err := New(config); return err }},
@@ -145,7 +145,7 @@ func BenchmarkWideTable(b *testing.B) {
 				}
 			}
 			if operation.name == "save" {
-				b.ReportMetric(float64(service.state.tableFile.Size)/1e6, "table-MB")
+				b.ReportMetric(float64(service.state.TableFile.Size)/1e6, "table-MB")
 				b.ReportMetric(float64(config.Account.GetUsedBytes())/1e6, "disk-MB")
 				b.ReportMetric(liveMiB, "live-MiB")
 				b.ReportMetric(tombstoneMiB, "tombstone-MiB")

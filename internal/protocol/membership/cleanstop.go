@@ -5,6 +5,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
@@ -23,7 +24,7 @@ type StoreSummary struct {
 // Sealer seals a node's state at a clean stop, and opens that seal at the next start.
 type Sealer struct {
 	*nodeContext
-	state     *stateStore
+	state     *statestore.Store
 	directory *memberDirectory
 	publisher *localStatePublisher
 	ledgers   *ledgerUpdater
@@ -61,17 +62,18 @@ func (s *Sealer) load(state *statefile.State, view *View, ledger *voting.Ledger)
 		stamp, err := file.ReadStamp()
 		return err == nil && stamp == sealedStamp
 	}
-	isNewFounder := state.Authority == nil && s.directory.tableState == lifecycle.TableInitial && s.directory.isFounder[view.Self.Position()]
+	isNewFounder := state.Authority == nil && s.directory.tableState == lifecycle.TableInitial && s.directory.isFounder(view.Self.Position())
 	switch {
-	case isNewFounder && isSealed(s.state.firstStartFile):
+	case isNewFounder && isSealed(s.state.FirstStartFile):
 		s.loaded = new(buildFirstSeal(view))
 		ledger.RestoreSealed(voting.Sealed{}, 0)
-	case state.Seal != nil && s.directory.tableState == lifecycle.TableEstablished && isSealed(s.state.tableFile):
+	case state.Seal != nil && s.directory.tableState == lifecycle.TableEstablished && isSealed(s.state.TableFile):
 		s.loaded = &state.Seal.Process
 		ledger.RestoreSealed(state.Seal.Ledger, s.ledgers.getHolderExpiry())
 		for _, silence := range state.Seal.Silences {
 			if known := s.directory.table.FindEntry(silence.Member.Position); known != nil && getMemberID(known.Member) == silence.Member {
 				known.SealedSilence = silence.Duration
+				s.directory.table.SetContact(silence.Member.Position, known.Contact)
 			}
 		}
 	}
@@ -123,7 +125,7 @@ func (s *Sealer) Seal(store StoreSummary) error {
 	if err := s.persister.SaveTable(); err != nil {
 		return err
 	}
-	return s.marker.WriteStopMarker(s.state.tableFile, s.boot)
+	return s.marker.WriteStopMarker(s.state.TableFile, s.boot)
 }
 
 // buildSeal returns nil unless the process has stopped as a present member. The caller holds mutex.

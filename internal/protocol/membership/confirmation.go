@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 )
 
 // A node that enters a group or the panels changes their quorums, and a partition or a crash can hide that from other members.
@@ -65,7 +66,7 @@ func (c *confirmationState) markUnconfirmed(localState *LocalState, next *View) 
 // confirmer announces the node's take-overs and its activation until enough members have saved them.
 type confirmer struct {
 	*nodeContext
-	state        *stateStore
+	state        *statestore.Store
 	confirmation *confirmationState
 	publisher    *localStatePublisher
 	views        *viewBuilder
@@ -257,22 +258,28 @@ func (r *confirmationRound) listAwaited() (awaited []*identity.Member) {
 }
 
 func (r *confirmationRound) findOldCells() {
-	holders := make([]placement.Holder, 0, len(r.localState.Members))
+	self := r.localState.Self.Position()
+	changes := []placement.RoleChange{placement.NewRemoval(self)}
 	r.newcomers = nil
-	for _, member := range r.localState.Members {
-		holder, isHolder := memberview.ToHolder(member)
-		if reply := r.replies[holder.Position]; isHolder && reply != nil && r.sharesUnconfirmedKeys(reply) {
-			if r.newcomers = append(r.newcomers, member); holder.Reach == nil {
-				holder.Reach = record.RangeSet{record.FullRange}
-			}
-			holder.Reach = holder.Reach.Subtract(reply.Unconfirmed)
-			isHolder = len(holder.Reach) > 0
+	for _, position := range slices.SortedFunc(maps.Keys(r.replies), placement.Position.Compare) {
+		reply, role := r.replies[position], r.localState.Ring.FindRole(position)
+		if role != placement.RoleUnlimited && role != placement.RoleLimited || !r.sharesUnconfirmedKeys(reply) {
+			continue
 		}
-		if isHolder && holder.Position != r.localState.Self.Position() {
-			holders = append(holders, holder)
+		member := r.localState.GetMember(position)
+		holder := member.Certificate.ToHolder()
+		if r.newcomers, holder.Reach = append(r.newcomers, member), member.Reach; role == placement.RoleUnlimited {
+			holder.Reach = record.RangeSet{record.FullRange}
+		}
+		change := placement.NewRemoval(position)
+		if holder.Reach = holder.Reach.Subtract(reply.Unconfirmed); len(holder.Reach) > 0 {
+			change = holder.ToRoleChange()
+		}
+		if position != self {
+			changes = append(changes, change)
 		}
 	}
-	r.oldCells = slices.Collect(r.localState.Ring.Derive(holders).SplitCells(r.localState.Unconfirmed))
+	r.oldCells = slices.Collect(r.localState.Ring.ChangeRoles(changes...).SplitCells(r.localState.Unconfirmed))
 }
 
 // listUnawareKeys returns the keys with too many old members that have not replied.
@@ -322,7 +329,7 @@ func (c *confirmer) applyConfirmations(round *confirmationRound) bool {
 			localState.Unconfirmed = localState.Unconfirmed.Subtract(confirmed)
 			localState.IsActivationUnconfirmed = localState.IsActivationUnconfirmed && !isActivationConfirmed
 		})
-		c.state.requestSave()
+		c.state.RequestSave()
 	}
 	return len(unaware) == 0 && isActivationKnown
 }

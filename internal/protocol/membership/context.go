@@ -10,6 +10,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 )
 
 const controlTimeout = memberrpc.Timeout
@@ -38,7 +39,7 @@ type nodeContext struct {
 func newNodeContext(config Config) *nodeContext {
 	node := &nodeContext{
 		runtime: config.Runtime, logger: config.Logger, network: config.Network, key: config.Key,
-		position: config.Certificate.Position, processID: drawID(config.Runtime), isDiskFailed: config.IsDiskFailed,
+		position: config.Certificate.Position, processID: statestore.DrawID(config.Runtime), isDiskFailed: config.IsDiskFailed,
 		features: newFeatureGate(config), notaries: cmp.Or[NotaryRelay](config.Notaries, noNotaries{}),
 		hangs: cmp.Or[HangMeter](config.Hangs, noHangs{}),
 	}

@@ -17,9 +17,9 @@ import (
 func TestDirectoryOfAnotherNetworkIsRefused(t *testing.T) {
 	for _, isVersion2 := range []bool{false, true} {
 		n := startTestNetwork(t, 8)
-		if file := n.services[0].state.tableFile; isVersion2 {
+		if file := n.services[0].state.TableFile; isVersion2 {
 			state, err := file.LoadState()
-			if state.Authority = nil; err != nil || file.ReplaceState(state) != nil || n.services[0].state.logFile.ResetLog() != nil {
+			if state.Authority = nil; err != nil || file.ReplaceState(state) != nil || n.services[0].state.LogFile.ResetLog() != nil {
 				t.Fatalf("cannot rewrite the table: %v", err)
 			}
 		}
@@ -35,7 +35,7 @@ func TestReadErrorFailsTheStart(t *testing.T) {
 		disk := memfs.New(1)
 		config := newIdleConfigOn(t, disk)
 		state := newIdleService(t, config).state
-		if err := errors.Join(state.saveVotes(), state.rewriteTable(), state.saveState(false)); err != nil {
+		if err := errors.Join(state.SaveVotes(), state.RewriteTable(), func() error { state.NoteChange(); return state.SaveChanges() }()); err != nil {
 			t.Fatal(err)
 		}
 		disk.SetInterceptor(func(operation memfs.Operation, name string) error {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
@@ -17,10 +16,10 @@ func TestEveryAffectedMemberListsTheJoiner(t *testing.T) {
 		members = append(members, fakemember.NewUnsigned(index, 1))
 	}
 	slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
-	view := memberview.New(members[0], members, placement.NewRing(nil))
+	view := memberview.New(members[0], members, 1)
 	for _, joiner := range slices.DeleteFunc(slices.Clone(members), func(member *identity.Member) bool { return member.State != identity.StateJoining })[:10] {
 		for _, affected := range view.GetMembers(findAffected(view, joiner.Position())) {
-			if !slices.Contains(memberview.New(affected, members, view.PresentRing).ListAffectingJoiners(), joiner) {
+			if !slices.Contains(memberview.New(affected, members, 1).ListAffectingJoiners(), joiner) {
 				t.Errorf("%.8s must confirm %.8s, and does not list it", affected.Position(), joiner.Position())
 			}
 		}

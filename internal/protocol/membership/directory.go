@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
@@ -20,25 +22,42 @@ import (
 // memberDirectory owns the member table, and answers queries about it under the mutex.
 type memberDirectory struct {
 	*nodeContext
-	state *stateStore
+	state *statestore.Store
 
 	// mutex protects the fields below.
 
-	table      membertable.Table
+	table      *membertable.Table
 	tableState lifecycle.TableState
 	// isFounder and recovery belong to the generation of table.
-	isFounder map[placement.Position]bool
+	isFounder func(placement.Position) bool
 	recovery  recovery.Progress
 	// firstTableSaved is not nil while the next lease waits for the save of a table that has just been established.
 	firstTableSaved sched.Signal
 }
 
-func indexFounders(network *identity.Network) map[placement.Position]bool {
-	isFounder := map[placement.Position]bool{}
-	for index := range network.Founders {
-		isFounder[network.Founders[index].Position()] = true
+// indexFounders returns the isFounder of generation 0.
+func indexFounders(config Config) func(placement.Position) bool {
+	positions := make([]placement.Position, len(config.Network.Founders))
+	for index := range positions {
+		positions[index] = config.Network.Founders[index].Position()
 	}
-	return isFounder
+	isListed, base := indexPositions(positions), config.Founders
+	if base == nil {
+		return isListed
+	}
+	return func(position placement.Position) bool {
+		_, found := base.GetIndex().FindSlot(position)
+		return found || isListed(position)
+	}
+}
+
+// indexPositions sorts positions, and returns a function that reports whether they have its argument.
+func indexPositions(positions []placement.Position) func(placement.Position) bool {
+	slices.SortFunc(positions, placement.Position.Compare)
+	return func(position placement.Position) bool {
+		_, found := slices.BinarySearchFunc(positions, position, placement.Position.Compare)
+		return found
+	}
 }
 
 // ListRevocations returns the revocations of the certificates of publicKey.
@@ -77,9 +96,9 @@ func (d *memberDirectory) establishTable() {
 	}
 	saved := d.runtime.NewSignal()
 	d.tableState, d.firstTableSaved = lifecycle.TableEstablished, saved
-	d.state.noteChange()
+	d.state.NoteChange()
 	d.runtime.Go(func() {
-		if err := d.state.saveChanges(); err != nil {
+		if err := d.state.SaveChanges(); err != nil {
 			d.logger.Warn("cannot save the member table", "error", err)
 		}
 		d.mutex.Lock()
@@ -116,15 +135,17 @@ func (d *memberDirectory) setSnapshot(snapshot *identity.Snapshot) {
 	hasAnswered := func(position placement.Position) bool {
 		return recovery.IsAnswer(d.table.FindMember(position), snapshot.Generation) || recovery.IsAnswer(d.table.RevokedRecords[position], snapshot.Generation)
 	}
-	d.recovery, d.isFounder = recovery.NewProgress(snapshot, d.runtime.Now(), hasAnswered), map[placement.Position]bool{}
+	d.recovery = recovery.NewProgress(snapshot, d.runtime.Now(), hasAnswered)
 	for _, position := range slices.Concat(snapshot.SharedKeys...) {
 		d.recovery.AddMember(d.table.FindMember(position))
 		d.recovery.AddMember(d.table.RevokedRecords[position])
 	}
 	d.recovery.ApplyLosses(d.features.GetSet())
+	positions := make([]placement.Position, len(snapshot.Founders))
 	for index := range snapshot.Founders {
-		d.isFounder[snapshot.Founders[index].Record.Position()] = true
+		positions[index] = snapshot.Founders[index].Record.Position()
 	}
+	d.isFounder = indexPositions(positions)
 }
 
 func (d *memberDirectory) hasRevokedKey(member *identity.Member) bool {
@@ -230,12 +251,52 @@ func (d *memberDirectory) HasIncarnation(position placement.Position, incarnatio
 	return known != nil && known.Incarnation >= incarnation || d.table.IsForgotten(voting.Tenure{Position: position, Incarnation: incarnation})
 }
 
-// ListMembers returns the records in ascending order of position. It omits the retired tombstones that await their removal,
-// because the placeholder of retirer.confirmRemovals would pass for an eviction, although its member may have left.
+// WalkMembers yields the records from start on, in ascending order of position. It holds no lock meanwhile. It omits the retired tombstones
+// that await their removal, because the placeholder of retirer.confirmRemovals would pass for an eviction, although its member may have left.
+func (d *memberDirectory) WalkMembers(start placement.Position) iter.Seq[*identity.Member] {
+	return func(yield func(*identity.Member) bool) {
+		table, retirement := d.takeSnapshot()
+		for member := range table.WalkMembers(start) {
+			if !retirement.IsRetiredTombstone(member.Summarize(), d.position) && !yield(member) {
+				return
+			}
+		}
+	}
+}
+
+// ListMembers returns all records of WalkMembers. It takes a microsecond and 700 bytes for each that is not in use.
 func (d *memberDirectory) ListMembers() []*identity.Member {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(d.table.Members), func(member *identity.Member) bool { return d.table.IsRetiredTombstone(member, d.position) })
+	return slices.Collect(d.WalkMembers(placement.Position{}))
+}
+
+// ListSummaries returns those of ListMembers. It decodes no record.
+func (d *memberDirectory) ListSummaries() []identity.Summary {
+	table, retirement := d.takeSnapshot()
+	summaries := slices.AppendSeq(make([]identity.Summary, 0, table.GetBase().Len()), table.WalkSummaries(placement.Position{}))
+	return slices.DeleteFunc(summaries, func(member identity.Summary) bool { return retirement.IsRetiredTombstone(member, d.position) })
+}
+
+// ListChangedKeys returns the public keys whose records differ from those in since, and sets that to the current ones.
+// It lists none, and isComplete is false, if since is zero or from before a compaction.
+func (d *memberDirectory) ListChangedKeys(since *membertable.Snapshot) (keys []identity.PublicKey, isComplete bool) {
+	previous := *since
+	if *since, _ = d.takeSnapshot(); !since.HasSameBase(previous) {
+		return nil, false
+	}
+	for position, member := range since.WalkChanges(previous) {
+		for _, changed := range []*identity.Member{previous.FindMember(position), member} {
+			if changed != nil {
+				keys = append(keys, changed.Certificate.PublicKey)
+			}
+		}
+	}
+	return slices.Compact(keys), true
+}
+
+func (d *memberDirectory) takeSnapshot() (membertable.Snapshot, *membertable.RetirementState) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.table.TakeSnapshot(), d.table.Retirement
 }
 
 // findOtherPosition returns a present record that has the node's key and another position, or nil. The caller holds mutex.

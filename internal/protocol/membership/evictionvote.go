@@ -7,13 +7,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 )
 
 // evictionVoter votes on the evictions and exits of the members on whose panel the node is.
 type evictionVoter struct {
 	*nodeContext
-	state        *stateStore
+	state        *statestore.Store
 	confirmation *confirmationState
 	directory    *memberDirectory
 	publisher    *localStatePublisher
@@ -61,7 +62,7 @@ func (v *evictionVoter) handleEvict(collectorKey identity.PublicKey, request *wi
 		return wire.Encode(wire.StatusOK, &reply)
 	}
 	if subject.IsPresent() {
-		if err := v.state.saveVotes(); err != nil {
+		if err := v.state.SaveVotes(); err != nil {
 			v.logger.Warn("cannot save an eviction vote", "error", err)
 			return wire.StatusDiskFailed.NewReply()
 		}

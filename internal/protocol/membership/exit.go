@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"slices"
-
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -40,9 +38,11 @@ const maxPingedCount = 2 * quorum.PanelSize
 func (n *nodeContext) confirmFullRings(view *View, subject *identity.Member) bool {
 	prefixes, fanout := subject.Certificate.RingPrefixes, n.client.NewFanout(transport.ClassControl, controlTimeout)
 	staying, pinged := lease.NewRingTally(prefixes, quorum.GroupSize), lease.NewRingTally(prefixes, maxPingedCount)
-	for _, member := range slices.Backward(view.Members) {
+	for member := range view.WalkMembersBackward() {
+		if staying.IsFull() || pinged.IsFull() {
+			break
+		}
 		switch {
-		case staying.IsFull() || pinged.IsFull():
 		case member.State != identity.StateActive || member.Position() == subject.Position():
 		case member.Position() == n.position || subject.Position() != n.position && member.Position().Compare(subject.Position()) > 0:
 			staying.AddMember(member.Certificate.RingPrefixes)

@@ -40,7 +40,7 @@ func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
 			n := startTestNetwork(t, memberCount)
 			for range 2 { // Damage before a later entry is no torn tail.
 				for _, service := range n.services {
-					service.state.requestSave()
+					service.state.RequestSave()
 				}
 				n.scheduler.RunFor(2 * time.Second)
 			}
@@ -54,7 +54,7 @@ func TestFoundersWithLostTablesStartNoNetwork(t *testing.T) {
 			for _, moment := range []string{"after the loss", "after a further restart"} {
 				for index := range lostCount {
 					n.restartAfterPowerLoss(index)
-					n.services[index].state.requestSave()
+					n.services[index].state.RequestSave()
 				}
 				n.scheduler.RunFor(10 * time.Second)
 				n.expectLeases(moment, 0, lostCount, false)

@@ -18,7 +18,7 @@ func returnWithForgottenMember(t *testing.T, whileAbsent func(*testNetwork)) err
 	forgotten := identity.Member{Certificate: certificate, Incarnation: 1, State: identity.StateActive}.Sign(n.file.Authority, deriveTestKey(99))
 	heal := n.links.Partition(n.keys[:1], n.keys[1:])
 	n.services[0].storeMembers([]*identity.Member{&forgotten}, originHistory)
-	n.services[0].state.requestSave()
+	n.services[0].state.RequestSave()
 	n.scheduler.RunFor(2 * time.Second)
 	if n.restartAfterPowerLoss(0); n.services[0].FindMember(certificate.Position) == nil || n.services[5].FindMember(certificate.Position) != nil {
 		t.Fatal("the forgotten member is not in exactly the old table")

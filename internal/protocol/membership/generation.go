@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -21,7 +22,7 @@ var errLaterGeneration = errors.New("member record is of a later generation")
 // generationSwitcher moves the node to the generation of a snapshot.
 type generationSwitcher struct {
 	*nodeContext
-	state        *stateStore
+	state        *statestore.Store
 	snapshots    *recovery.SnapshotStore
 	confirmation *confirmationState
 	directory    *memberDirectory
@@ -47,8 +48,8 @@ func (g *generationSwitcher) ApplySnapshot(content []byte) error {
 	if err != nil {
 		return err
 	}
-	g.state.mutex.Lock()
-	defer g.state.mutex.Unlock()
+	g.state.Lock()
+	defer g.state.Unlock()
 	if g.snapshots.Has(snapshot.SnapshotHeader) {
 		return nil
 	}
@@ -68,7 +69,7 @@ func (g *generationSwitcher) ApplySnapshot(content []byte) error {
 // enterGeneration replaces the table by that of snapshot, which is durable. The caller excludes saves of the state.
 func (g *generationSwitcher) enterGeneration(snapshot *identity.Snapshot) {
 	g.replaceTable(snapshot)
-	g.state.requestRewrite()
+	g.state.RequestRewrite()
 	g.logger.Info("entered a new generation of the network", "generation", snapshot.Generation)
 }
 
@@ -79,7 +80,7 @@ func (g *generationSwitcher) replaceTable(snapshot *identity.Snapshot) {
 	defer g.mutex.Unlock()
 	g.leases.dropLease()
 	previous, previousSelf, wasInitial := g.directory.table, g.directory.getSelf(), g.directory.tableState == lifecycle.TableInitial
-	g.directory.table = membertable.New(snapshot.Generation)
+	g.directory.table = membertable.New(snapshot.Generation, g.network.GetRingCount())
 	g.leases.holderState, g.grants.grantorState, g.voter.voterState = newHolderState(g.network), newGrantorState(), newVoterState()
 	g.disputes.queue, g.disputes.disputed, g.sealer.restarts = disputeQueue{}, nil, cleanstop.Tracker{}
 	g.directory.table.RevokedRecords, g.views.departures, g.ledgers.plannedDeferrals = previous.RevokedRecords, nil, nil
@@ -99,8 +100,8 @@ func (g *generationSwitcher) replaceTable(snapshot *identity.Snapshot) {
 	for _, revocation := range snapshot.Revocations {
 		store(&revocation)
 	}
-	for _, member := range previous.Members {
-		store(member) // The table accepts only the revocations, which a restored authority may lack.
+	for _, member := range previous.ListEveryRevocation() {
+		store(member) // A restored authority may lack some.
 	}
 	g.directory.setSnapshot(snapshot)
 	g.directory.tableState = lifecycle.ClassifySnapshotTable(isNamed)
@@ -108,7 +109,7 @@ func (g *generationSwitcher) replaceTable(snapshot *identity.Snapshot) {
 		g.own.storeSelf(new(answer.WithAddresses(g.own.selectAddresses(previousSelf)).Sign(g.network.Authority, g.key)))
 	}
 	g.views.publishView()
-	hasVoted := !wasInitial || g.directory.isFounder[g.position] || slices.Contains(snapshot.Others, g.position)
+	hasVoted := !wasInitial || g.directory.isFounder(g.position) || slices.Contains(snapshot.Others, g.position)
 	g.confirmation.confirming, g.confirmation.laterActivations = nil, nil
 	g.publisher.updateLocalState(func(localState *LocalState) {
 		localState.Unconfirmed, localState.IsActivationUnconfirmed, localState.SupportExpiry = nil, false, 0

@@ -53,7 +53,7 @@ func TestNeighborhoodOfAJoiningMemberCoversEachOfItsRings(t *testing.T) {
 	const memberCount, ringCount = 1000, 4
 	members := fakemember.NewOnRings(memberCount, ringCount)
 	self := members[slices.IndexFunc(members, func(member *identity.Member) bool { return member.State == identity.StateJoining })]
-	view := memberview.New(self, members, placement.NewRings(ringCount, nil))
+	view := memberview.New(self, members, ringCount)
 	for cell := range view.Ring.SplitCells(view.Retained) {
 		for _, member := range view.ListNearby(cell.Range.First, nil) {
 			if !view.IsInNeighborhood(member) {

@@ -8,6 +8,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
@@ -16,7 +17,7 @@ import (
 // leaseGrantor grants leases to other members, and tracks which removals each grantee may have missed.
 type leaseGrantor struct {
 	*nodeContext
-	state     *stateStore
+	state     *statestore.Store
 	directory *memberDirectory
 	publisher *localStatePublisher
 	merger    *recordMerger
@@ -97,7 +98,7 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 		reply.NotaryCheckpoints = g.notaries.ListCheckpoints()
 	}
 	reply.ReachedCount, reply.PanelSize, reply.HasTableOfActivation = g.reachedCount, g.panelSize, localState.hasTableOfActivation()
-	reply.HasNoTableLoss, reply.SavedCounter = !localState.hasLostTable, g.state.savedCounter.Load()
+	reply.HasNoTableLoss, reply.SavedCounter = !localState.hasLostTable, g.state.GetSavedCounter()
 	reply.Leased, reply.Incarnation = localState.HasLease(now), localState.Self.Incarnation
 	if known := g.directory.table.FindEntry(request.Sender.Position()); known != nil && known.Member.Certificate.PublicKey == senderKey {
 		g.recordGrantee(request)
@@ -113,6 +114,7 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 			reply.EvictionSigned = g.grantor.HasVoted(getMemberID(known.Member))
 			reply.Granted = !reply.EvictionSigned && !localState.IsActivationUnconfirmed && g.directory.tableState.AllowsLeases() && !g.sealer.isStopped
 		}
+		g.directory.table.SetContact(known.Member.Position(), known.Contact)
 	}
 	g.mutex.Unlock()
 	return wire.Encode(wire.StatusOK, &reply)
@@ -130,7 +132,7 @@ func (g *leaseGrantor) countRevokedGrantors(subject placement.Position) (count i
 	if len(revoked) == 0 {
 		return 0
 	}
-	for _, position := range g.selectPanelWith(subject, revoked, func(member *identity.Member) bool { return member.GetState() == identity.StateActive }) {
+	for _, position := range g.selectPanelWith(subject, revoked, func(member identity.Summary) bool { return member.GetState() == identity.StateActive }) {
 		if slices.Contains(revoked, position) {
 			count++
 		}

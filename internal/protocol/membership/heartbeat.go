@@ -123,9 +123,13 @@ func (h *heartbeater) run() {
 func (h *heartbeater) syncWithAnyMember() {
 	fanout := h.client.NewFanout(transport.ClassControl, controlTimeout)
 	fanout.Observe = h.observeReply
-	for _, candidates := range [][]*identity.Member{h.client.Bootstrap, h.publisher.GetLocalState().Members, h.publisher.GetLocalState().Evicted} {
-		for range min(len(candidates), memberrpc.SampleSize) {
-			if peer := candidates[sched.DrawInt(h.runtime, len(candidates))]; peer.Certificate.PublicKey != h.key.Public() && peer.State != identity.StateRevoked {
+	view, bootstrap := h.publisher.GetLocalState().View, h.client.Bootstrap
+	for _, candidates := range []struct {
+		count     int
+		getMember func(index int) *identity.Member
+	}{{len(bootstrap), func(index int) *identity.Member { return bootstrap[index] }}, {view.MemberCount, view.GetMemberAt}, {view.CountEvicted(), view.GetEvictedAt}} {
+		for range min(candidates.count, memberrpc.SampleSize) {
+			if peer := candidates.getMember(sched.DrawInt(h.runtime, candidates.count)); peer.Certificate.PublicKey != h.key.Public() && peer.State != identity.StateRevoked {
 				fanout.Send(peer, wire.MethodPing.NewRequest())
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -25,7 +26,7 @@ func getMemberID(member *identity.Member) lease.MemberID {
 // leaseHolder starts, extends and drops the node's own lease.
 type leaseHolder struct {
 	*nodeContext
-	state     *stateStore
+	state     *statestore.Store
 	directory *memberDirectory
 	publisher *localStatePublisher
 	ledgers   *ledgerUpdater
@@ -129,7 +130,7 @@ func (l *leaseHolder) addPanelReply(round *lease.Round, position placement.Posit
 		return
 	}
 	if l.evictedSinceLapse = nil; l.holder.AcceptGrants(round) {
-		l.state.noteChange()
+		l.state.NoteChange()
 	}
 	if localState.HasLease(now) {
 		localState.LeaseExpiry = expiry

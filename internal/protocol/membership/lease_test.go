@@ -28,7 +28,7 @@ func TestEvictionWithoutAQuorumCostsNoVote(t *testing.T) {
 		t.Error("member 7 would not vote against member 0, expected that it would")
 	}
 	for index, service := range n.services {
-		if votes := service.listVotes(); len(votes) > 0 {
+		if votes := service.ListVotes(); len(votes) > 0 {
 			t.Errorf("member %d has %d votes, expected none", index, len(votes))
 		}
 	}

@@ -36,7 +36,7 @@ func TestArchiveOfAReleaseMovesIntoTheTable(t *testing.T) {
 		if len(newer) != fakemember.ArchivedMemberCount-1 || !service.FindMember(returned.Position()).IsPresent() {
 			t.Errorf("%s, %d old records are corrected, expected all but the damaged one, and the returned member", moment, len(newer))
 		}
-		if err := service.state.saveChanges(); err != nil {
+		if err := service.state.SaveChanges(); err != nil {
 			t.Fatal(err)
 		}
 		names, err := fs.List(statefile.Directory)

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
@@ -112,7 +113,7 @@ func (s *LocalState) ReportNearbyEvictions(keys record.Range) voting.NearbyEvict
 // localStatePublisher owns the current LocalState, and wakes the tasks that depend on it.
 type localStatePublisher struct {
 	*nodeContext
-	state *stateStore
+	state *statestore.Store
 
 	// heartbeatSignal starts the next round of heartbeats at once.
 	heartbeatSignal sched.Signal
@@ -172,8 +173,8 @@ func (p *localStatePublisher) GetDiskEpoch() wire.DiskEpoch {
 // changeLedger publishes the result of change, and has it saved. The caller holds mutex.
 func (p *localStatePublisher) changeLedger(change func(*voting.Ledger)) {
 	p.updateLocalState(func(localState *LocalState) { change(&localState.Ledger) })
-	p.state.noteChange()
-	p.state.requestSave()
+	p.state.NoteChange()
+	p.state.RequestSave()
 }
 
 // GetCoverageSignal returns the signal that is notified when a new checkpoint may be due. Only one task may wait for it.

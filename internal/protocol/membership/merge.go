@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
@@ -29,7 +30,7 @@ const (
 // recordMerger verifies member records, stores them in the table, and reports each change to the jobs that depend on it.
 type recordMerger struct {
 	*nodeContext
-	state        *stateStore
+	state        *statestore.Store
 	confirmation *confirmationState
 	directory    *memberDirectory
 	publisher    *localStatePublisher
@@ -55,7 +56,7 @@ func (m *recordMerger) storeMember(member *identity.Member) bool {
 	if !m.directory.table.StoreMember(member, m.runtime.Now(), m.runtime.WallTime()) {
 		return false
 	}
-	m.state.noteChange()
+	m.state.NoteChange()
 	m.grants.revocations.addMember(member, previous)
 	m.directory.recovery.AddMember(member)
 	m.voter.noteMember(member)
@@ -63,7 +64,7 @@ func (m *recordMerger) storeMember(member *identity.Member) bool {
 	if localState == nil { // The table is being loaded.
 		return true
 	}
-	m.state.limitUnsavedChanges()
+	m.state.LimitUnsavedChanges()
 	m.grants.countRemoval(member, previous)
 	snapshot, tenure := &m.directory.table.Retirement.Snapshot, membertable.GetTenure(member)
 	if snapshot.Retires(tenure) || member.Position() == m.position && snapshot.Omits(tenure) {
@@ -71,11 +72,11 @@ func (m *recordMerger) storeMember(member *identity.Member) bool {
 	}
 	// Gossip can skip an eviction, and deliver only the return that follows it.
 	if previous != nil && previous.IsPresent() && (!member.IsPresent() || member.State == identity.StateJoining && member.Incarnation > previous.Incarnation) {
-		m.state.noteRemoval()
+		m.state.NoteRemoval()
 	}
 	// In a small network this may be the only address at which the node can find the others after a crash. A large one would save all the time.
-	if member.IsPresent() && len(localState.Members) <= memberview.MaxSurveyedCount && (previous == nil || !slices.Equal(previous.Addresses, member.Addresses)) {
-		m.state.requestSave()
+	if member.IsPresent() && localState.MemberCount <= memberview.MaxSurveyedCount && (previous == nil || !slices.Equal(previous.Addresses, member.Addresses)) {
+		m.state.RequestSave()
 	}
 	m.gossip.NoteReceived(member)
 	if member.State != identity.StateDeparted && (previous == nil || previous.State != identity.StateRevoked) {
@@ -118,7 +119,7 @@ func (m *recordMerger) ApplyRevocations(revocations []identity.Member) error {
 		}
 	}
 	_, err := m.merge(revocations, originLocal, nil)
-	m.state.requestSave()
+	m.state.RequestSave()
 	return err
 }
 

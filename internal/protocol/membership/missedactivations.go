@@ -62,8 +62,8 @@ func (p *catchUpProgress) AddCopiedActivation(peer *identity.Member) {
 	p.publisher.updateLocalState(func(localState *LocalState) {
 		localState.copiedActivations = localState.copiedActivations.Add(peer.Position())
 	})
-	p.publisher.state.noteChange()
-	p.publisher.state.requestSave()
+	p.publisher.state.NoteChange()
+	p.publisher.state.RequestSave()
 }
 
 func (p *catchUpProgress) RemoveMissedActivation(position placement.Position) {
@@ -79,7 +79,7 @@ func (p *catchUpProgress) RemoveMissedActivation(position placement.Position) {
 			localState.missedActivations = nil
 		}
 	})
-	p.publisher.state.noteChange()
+	p.publisher.state.NoteChange()
 }
 
 func (p *catchUpProgress) ApplyCopiedTables(copied lifecycle.CopiedTables, leasedAt sched.Instant) {
@@ -90,7 +90,7 @@ func (p *catchUpProgress) ApplyCopiedTables(copied lifecycle.CopiedTables, lease
 	copied.Intact, copied.Recent[p.position] = localState.copiedActivations, !localState.hasLostTable
 	// After a lapse of the lease, the copies may be from before further missed activations.
 	isApplicable := localState.missedActivations.IsOutdated() && localState.LeasedAt == leasedAt && p.publisher.hasLease()
-	if isApplicable && localState.missedActivations.IsRepairedBy(copied, localState.Members) {
+	if isApplicable && localState.missedActivations.IsRepairedBy(copied, localState.ListMembers()) {
 		p.clearMissingTombstones()
 	}
 }
@@ -132,7 +132,7 @@ func (p *catchUpProgress) FinishTombstoneRestore() {
 // clearMissingTombstones requires mutex, and a view with every tombstone of the table.
 func (p *catchUpProgress) clearMissingTombstones() {
 	p.publisher.updateLocalState(func(localState *LocalState) { localState.MayLackTombstones, localState.missedActivations = false, nil })
-	p.publisher.state.noteChange()
+	p.publisher.state.NoteChange()
 }
 
 func (p *catchUpProgress) EndTombstoneWait() {

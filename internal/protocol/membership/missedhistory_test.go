@@ -114,7 +114,7 @@ func TestMissedActivationsSurviveARestart(t *testing.T) {
 	for _, newcomer := range newcomers[:2] {
 		n.services[0].storeMembers([]*identity.Member{n.services[newcomer].GetLocalState().Self}, originPulled)
 	}
-	n.services[0].state.requestSave()
+	n.services[0].state.RequestSave()
 	n.scheduler.RunFor(time.Second)
 	n.restartAfterPowerLoss(0)
 	heal()

@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 )
 
@@ -15,7 +16,7 @@ import (
 type peerJobNode struct {
 	*nodeContext
 	*localStatePublisher
-	state        *stateStore
+	state        *statestore.Store
 	confirmation *confirmationState
 	views        *viewBuilder
 	merger       *recordMerger
@@ -28,7 +29,7 @@ type peerJobNode struct {
 func (n *peerJobNode) RefreshView() *View  { return n.views.refreshView() }
 func (n *peerJobNode) HasLease() bool      { return n.hasLease() }
 func (n *peerJobNode) HasLeaseBasis() bool { return n.leases.hasLeaseBasis() }
-func (n *peerJobNode) SaveChanges() error  { return n.state.saveChanges() }
+func (n *peerJobNode) SaveChanges() error  { return n.state.SaveChanges() }
 
 func (n *peerJobNode) IsAskingPromptly(self *identity.Member) bool {
 	return n.confirmation.isAskingPromptly(self)

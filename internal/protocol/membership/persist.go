@@ -7,18 +7,20 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
-// statePersister converts between the state of the jobs and a State. It is the stateSource of the node.
+// statePersister converts between the state of the jobs and a State. It is the statestore.Source of the node.
 type statePersister struct {
 	*nodeContext
-	state        *stateStore
+	state        *statestore.Store
 	snapshots    *recovery.SnapshotStore
 	confirmation *confirmationState
 	directory    *memberDirectory
@@ -37,9 +39,15 @@ func (p *statePersister) load(config Config) (latest statefile.State, snapshot *
 	if err := errors.Join(config.FS.MakeDirectory(statefile.Directory), config.FS.SyncDirectory(".")); err != nil {
 		return latest, nil, err
 	}
-	states, votes, err := p.state.load()
+	saved, err := p.state.Load()
 	if err != nil {
 		return latest, nil, err
+	}
+	states := saved.States
+	for _, latest = range states {
+		if err := latest.CheckAuthority(p.network.Authority); err != nil {
+			return latest, nil, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
+		}
 	}
 	snapshot, err = p.snapshots.Load(p.network.Authority)
 	if statefile.IsFatalLoadError(err) {
@@ -52,37 +60,16 @@ func (p *statePersister) load(config Config) (latest statefile.State, snapshot *
 	if hasOwnSnapshot {
 		p.directory.table.Generation = snapshot.Generation
 	}
-	archived, archiveFiles, err := statefile.LoadArchive(config.FS, config.Account)
-	if err != nil {
-		p.logger.Warn("skipped a damaged tombstone file", "error", err)
-	}
-	p.state.obsoleteFiles = archiveFiles
-	p.loadMembers(archived)
-	founders := p.network.Founders
 	if p.directory.table.Generation == states[0].NetworkGeneration {
 		p.directory.table.Retirement = &membertable.RetirementState{Mark: states[0].Retirement}
 	}
-	if p.directory.table.Retirement.Mark.Marker.IsMarker() {
-		founders = nil // The saved table has those that are not retired.
-	}
-	for index := range founders {
-		p.merger.storeMember(&founders[index])
-	}
-	for _, latest = range states {
-		if err := latest.CheckAuthority(p.network.Authority); err != nil {
-			return latest, nil, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
-		}
-		for _, member := range latest.RevokedRecords {
-			p.directory.table.KeepRevokedRecord(member)
-		}
-		p.loadMembers(latest.Members)
-	}
+	p.loadTable(saved, config.Founders)
 	p.directory.table.Retirement = p.directory.table.Retirement.ApplyStatements(p.features.GetSet(), p.directory.table.Generation)
-	isNewIdentity, err := p.state.firstStartFile.IsFor(p.key)
+	isNewIdentity, err := p.state.FirstStartFile.IsFor(p.key)
 	if err != nil {
 		return latest, nil, err
 	}
-	p.directory.tableState = lifecycle.ClassifyTable(len(states[0].Members) > 0 && !latest.IsProvisional, isNewIdentity && snapshot == nil)
+	p.directory.tableState = lifecycle.ClassifyTable((len(states[0].Members) > 0 || saved.Base != nil) && !latest.IsProvisional, isNewIdentity && snapshot == nil)
 	p.storeFileRevocations(func(position placement.Position) bool {
 		return p.directory.tableState != lifecycle.TableEstablished || position == p.position
 	})
@@ -94,8 +81,52 @@ func (p *statePersister) load(config Config) (latest statefile.State, snapshot *
 	}
 	p.confirmation.laterActivations = latest.LaterActivations
 	p.leases.restoreState(&latest)
-	p.grants.restoreState(&latest, votes)
+	p.grants.restoreState(&latest, saved.Votes)
 	return latest, snapshot, nil
+}
+
+// loadTable stores the records of saved and the founders in the empty table, which has its generation and its RetirementMark.
+func (p *statePersister) loadTable(saved statestore.Saved, foundersBase *memberbase.Base) {
+	table := p.directory.table
+	hasFounders := table.Generation == 0 && !table.Retirement.Mark.Marker.IsMarker() // Otherwise the saved table has those that are not retired.
+	if saved.Base != nil && table.Generation == saved.States[0].NetworkGeneration {
+		p.adoptBase(saved.Base, saved.States[0].RemovedFromBase)
+	} else {
+		if hasFounders {
+			p.adoptBase(p.state.OpenFoundersBase(), nil)
+		}
+		p.loadMembers(table.ListMissing(saved.Base)) // The table accepts only the revocations of another generation.
+	}
+	p.loadMembers(saved.Archived)
+	if hasFounders {
+		p.loadMembers(table.ListMissing(foundersBase))
+		for index := range p.network.Founders {
+			if founder := &p.network.Founders[index]; table.FindVersionAt(founder.Position()) != membertable.ComputeRecordID(founder) {
+				p.merger.storeMember(founder)
+			}
+		}
+	}
+	for _, state := range saved.States {
+		for _, member := range state.RevokedRecords {
+			table.KeepRevokedRecord(member)
+		}
+		p.loadMembers(state.Members)
+	}
+}
+
+// adoptBase is recordMerger.storeMember for the records of base, which may be nil, apart from those at removed.
+func (p *statePersister) adoptBase(base *memberbase.Base, removed []placement.Position) {
+	if base == nil {
+		return
+	}
+	p.directory.table.AdoptBase(base, p.runtime.Now(), p.runtime.WallTime())
+	for _, position := range removed {
+		p.directory.table.RemoveMember(position)
+	}
+	for _, revocation := range p.directory.table.ListEveryRevocation() {
+		p.grants.revocations.addMember(revocation, nil)
+	}
+	p.state.NoteChange()
 }
 
 // storeFileRevocations stores the network file's revocations of the selected positions.
@@ -109,22 +140,21 @@ func (p *statePersister) storeFileRevocations(isSelected func(placement.Position
 
 func (p *statePersister) loadMembers(members []membertable.SavedMember) {
 	for _, saved := range members {
-		if p.merger.storeMember(saved.Member) {
+		if p.merger.storeMember(saved.Member) && saved.StoredAtUnix != 0 {
 			p.directory.table.SetStoredAt(saved.Member.Position(), time.Unix(saved.StoredAtUnix, 0))
 		}
 	}
 }
 
 // SaveTable writes the table and empties the log.
-func (p *statePersister) SaveTable() error { return p.state.rewriteTable() }
+func (p *statePersister) SaveTable() error { return p.state.RewriteTable() }
 
 // SaveRemovals returns once every eviction and revocation in the table is durable. The removed members may not know of them,
 // so a node that forgot them in a power loss could acknowledge writes with those members in a group that has been replaced.
-func (p *statePersister) SaveRemovals() error {
-	return p.state.saveFirstChanges(p.state.lastRemovalChangeCount.Load())
-}
+func (p *statePersister) SaveRemovals() error { return p.state.SaveRemovals() }
 
-func (p *statePersister) takeChanges(hasEveryMember bool) statefile.State {
+// TakeChanges implements statestore.Source.
+func (p *statePersister) TakeChanges(hasEveryMember bool) statefile.State {
 	p.updateMutex.Lock()
 	defer p.updateMutex.Unlock()
 	p.views.publishVersion(p.views.urgentVersion) // The saved ledger must name the former holders of the saved table.
@@ -141,22 +171,43 @@ func (p *statePersister) takeChanges(hasEveryMember bool) statefile.State {
 		LaterActivations: slices.Clone(p.confirmation.laterActivations), MayLackTombstones: localState.MayLackTombstones,
 		MissedActivations: localState.missedActivations, CopiedActivations: localState.copiedActivations, HasLostTable: localState.hasLostTable,
 	}
-	saved.Counter = p.state.counter.Load()
+	if base := p.directory.table.GetBase(); hasEveryMember && base.Len() > 0 {
+		saved.Base, saved.RemovedFromBase = new(base.GetHash()), p.directory.table.ListRemovedFromBase()
+	}
+	saved.Counter = p.state.GetCounter()
 	p.leases.exportState(&saved)
 	p.grants.exportState(&saved)
 	return saved
 }
 
-func (p *statePersister) listVotes() []lease.MemberID {
+// BeginCompaction implements statestore.Source.
+func (p *statePersister) BeginCompaction(minCount int) *membertable.Compaction {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.directory.table.IsCompactionDue(minCount) {
+		return nil
+	}
+	return p.directory.table.BeginCompaction()
+}
+
+// FinishCompaction implements statestore.Source.
+func (p *statePersister) FinishCompaction(compaction *membertable.Compaction, next *memberbase.Base) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.directory.table.FinishCompaction(compaction, next)
+	p.views.deferChange() // The view keeps the former base in memory.
+}
+
+// ListVotes implements statestore.Source.
+func (p *statePersister) ListVotes() []lease.MemberID {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return slices.Clone(p.grants.grantor.Votes)
 }
 
 // GetSaveError returns why the latest save of the member table has failed, or nil. It never blocks.
-func (p *statePersister) GetSaveError() error {
-	if err := p.state.saveError.Load(); err != nil {
-		return *err
-	}
-	return nil
+func (p *statePersister) GetSaveError() error { return p.state.GetSaveError() }
+
+func newStateFile(config Config, name string) *statefile.File {
+	return statefile.New(config.FS, config.Account, name)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
@@ -25,7 +26,7 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 	for index := range 1000 {
 		service.storeMember(fakemember.NewUnsigned(index, 1))
 	}
-	if err := service.state.saveChanges(); err != nil {
+	if err := service.state.SaveChanges(); err != nil {
 		t.Fatal(err)
 	}
 	var operations []string
@@ -34,15 +35,15 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 		return nil
 	})
 	service.storeMember(fakemember.NewUnsigned(7, 2))
-	if err := service.state.saveChanges(); err != nil {
+	if err := service.state.SaveChanges(); err != nil {
 		t.Fatal(err)
 	}
 	var expected []string
 	for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationWrite, memfs.OperationSync} {
 		expected = append(expected, fmt.Sprint(operation, " membership/log"))
 	}
-	if !slices.Equal(operations, expected) || service.state.logFile.Size > 512 {
-		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.state.logFile.Size, expected)
+	if !slices.Equal(operations, expected) || service.state.LogFile.Size > 512 {
+		t.Errorf("the save took operations %q and %d bytes, expected %q and at most 512", operations, service.state.LogFile.Size, expected)
 	}
 }
 
@@ -78,7 +79,7 @@ func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 		for step := 1; step <= stepCount; step++ {
 			service.storeMember(fakemember.NewUnsigned(step%memberCount, uint64(step)))
 			service.confirmation.laterActivations = make([]placement.Position, step)
-			save := service.state.saveChanges
+			save := service.state.SaveChanges
 			if step%5 == 0 {
 				save = service.SaveTable
 			}
@@ -100,10 +101,10 @@ func TestLogIsMergedIntoTheTable(t *testing.T) {
 		expected = fakemember.NewUnsigned(0, sequence+1)
 		expected.State = identity.StateDeparted
 		service.storeMember(expected)
-		service.state.requestSave()
+		service.state.RequestSave()
 		n.scheduler.RunFor(2 * time.Second)
-		if log := service.state.logFile; log.LogEnd > minLogLimitBytes+4096 || log.Size > 2*(minLogLimitBytes+4096) {
-			t.Fatalf("the log uses %d of %d bytes, expected about %d of twice that at most", log.LogEnd, log.Size, minLogLimitBytes)
+		if log := service.state.LogFile; log.LogEnd > statestore.MinLogLimitBytes+4096 || log.Size > 2*(statestore.MinLogLimitBytes+4096) {
+			t.Fatalf("the log uses %d of %d bytes, expected about %d of twice that at most", log.LogEnd, log.Size, statestore.MinLogLimitBytes)
 		}
 	}
 	if n.restartAfterPowerLoss(0); !reflect.DeepEqual(n.services[0].FindMember(expected.Position()), expected) {
@@ -139,7 +140,7 @@ func TestFormatVersion1Loads(t *testing.T) {
 func TestDamagedLogEntryLosesNoOtherEntry(t *testing.T) {
 	const entryCount = 3
 	config := newIdleConfigOn(t, memfs.New(1))
-	file := newIdleService(t, config).state.logFile
+	file := newIdleService(t, config).state.LogFile
 	if err := file.ResetLog(); err != nil {
 		t.Fatal(err)
 	}
@@ -173,7 +174,7 @@ func TestLogOverwritesItsBlocksAfterARewrite(t *testing.T) {
 	var sequence uint64
 	// Each cycle has fewer entries than the last, so that stale entries follow them.
 	for _, cycle := range []struct{ entryCount, maxGrowthCount int }{{100, 8}, {50, 0}, {1, 0}, {0, 0}} {
-		size, growthCount := service.state.logFile.Size, 0
+		size, growthCount := service.state.LogFile.Size, 0
 		if err := service.SaveTable(); err != nil {
 			t.Fatal(err)
 		}
@@ -181,10 +182,10 @@ func TestLogOverwritesItsBlocksAfterARewrite(t *testing.T) {
 			sequence++
 			service.storeMember(fakemember.NewUnsigned(0, sequence))
 			service.confirmation.laterActivations = make([]placement.Position, sequence%7)
-			if err := service.state.saveChanges(); err != nil {
+			if err := service.state.SaveChanges(); err != nil {
 				t.Fatal(err)
 			}
-			info, err := disk.Stat(service.state.logFile.Name)
+			info, err := disk.Stat(service.state.LogFile.Name)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -197,7 +198,11 @@ func TestLogOverwritesItsBlocksAfterARewrite(t *testing.T) {
 		}
 		crashed := disk.Clone()
 		crashed.Crash()
-		entries, err := newStateFile(newIdleConfigOn(t, crashed), "log").LoadLog(service.state.generation)
+		table, err := service.state.TableFile.LoadState()
+		if err != nil {
+			t.Fatal(err)
+		}
+		entries, err := newStateFile(newIdleConfigOn(t, crashed), "log").LoadLog(table.Generation)
 		if len(entries) != cycle.entryCount || err != nil {
 			t.Errorf("loaded %d entries with error %v, expected %d and none", len(entries), err, cycle.entryCount)
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
-// Building a view takes time in proportion to the table, and so does the rate of changes. Therefore only changes near the
-// local node are published at once. To the rest of the node, a deferred change looks like gossip that arrived later.
+// A view compares the node's neighborhood and wakes every task that follows it, and the rate of changes grows with the table. Therefore only
+// changes near the local node are published at once. To the rest of the node, a deferred change looks like gossip that arrived later.
 const (
 	// The delay is viewDelayPerMember for each member, and grows with their square above quadraticDelayCount: 8 s at 40,000.
 	// By calculation, 0.04% of the requests then find that their group has changed, and are repeated.
@@ -62,29 +62,8 @@ type viewBuilder struct {
 // beginViewChange requires mutex.
 func (b *viewBuilder) beginViewChange() *viewChange {
 	change := &viewChange{version: b.tableVersion, Change: memberview.Change{
-		Self: b.directory.getSelf(), Present: make([]*identity.Member, 0, len(b.directory.table.Members)), Departures: b.departures,
+		Self: b.directory.getSelf(), Table: b.directory.table.TakeSnapshot(), IsFounder: b.directory.isFounder, Departures: b.departures,
 	}}
-	for _, member := range b.directory.table.Members {
-		switch member.GetState() {
-		case identity.StateActive:
-			change.Present = append(change.Present, member)
-		case identity.StateRevoked:
-			if member.IsPendingRevocation() {
-				change.Revoked, change.Evicted = append(change.Revoked, member), append(change.Evicted, member)
-			}
-		case identity.StateDeparted:
-			if member.State != identity.StateDeparted { // It has not finished a leave.
-				change.Evicted = append(change.Evicted, member)
-			} else {
-				change.Left = append(change.Left, member)
-			}
-		default:
-			change.Present = append(change.Present, member)
-			if incarnation := member.GetRelativeIncarnation(); incarnation > 1 || incarnation == 1 && b.directory.isFounder[member.Position()] {
-				change.Evicted = append(change.Evicted, member) // It is returning.
-			}
-		}
-	}
 	change.Unanswered, change.Retirement = b.directory.recovery.ListFirstUnanswered(), b.directory.table.Retirement
 	if localState := b.publisher.GetLocalState(); localState != nil {
 		change.Previous = localState.View
@@ -162,7 +141,7 @@ func (b *viewBuilder) publishVersion(version tableVersion) {
 }
 
 func (b *viewBuilder) getViewDelay() time.Duration {
-	count := time.Duration(len(b.publisher.GetLocalState().Members))
+	count := time.Duration(b.publisher.GetLocalState().MemberCount)
 	return count * viewDelayPerMember * max(count, quadraticDelayCount) / quadraticDelayCount
 }
 
@@ -200,7 +179,7 @@ func (b *viewBuilder) scheduleView(dueAt sched.Instant) {
 
 // getNextViewAt returns the time from which a pushed arrival is published. The caller holds mutex.
 func (b *viewBuilder) getNextViewAt() sched.Instant {
-	return b.publishedAt.Add(min(time.Duration(len(b.publisher.GetLocalState().Members))*viewIntervalPerMember, maxViewInterval))
+	return b.publishedAt.Add(min(time.Duration(b.publisher.GetLocalState().MemberCount)*viewIntervalPerMember, maxViewInterval))
 }
 
 // noteDeparture makes the next view account for member, which has just been stored, if it is evicted, revoked or leaving. The caller holds mutex.

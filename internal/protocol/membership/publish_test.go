@@ -41,7 +41,7 @@ func TestSavedLedgerIncludesAChangeThatIsBeingPublished(t *testing.T) {
 	leaver := *fakemember.NewUnsigned(0, 1)
 	leaver.State = identity.StateLeaving
 	service.updateTable([]*identity.Member{&leaver}, originPulled)
-	if holders := service.takeChanges(false).Ledger.FormerHolders; len(holders) != 1 || holders[0].Tenure != membertable.GetTenure(&leaver) {
+	if holders := service.TakeChanges(false).Ledger.FormerHolders; len(holders) != 1 || holders[0].Tenure != membertable.GetTenure(&leaver) {
 		t.Errorf("the saved former holders are %v, expected the leaver", holders)
 	}
 }

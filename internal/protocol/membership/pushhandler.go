@@ -8,12 +8,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 )
 
 // pushHandler stores the records that peers push, and confirms that they are saved.
 type pushHandler struct {
 	*nodeContext
-	state     *stateStore
+	state     *statestore.Store
 	directory *memberDirectory
 	publisher *localStatePublisher
 	views     *viewBuilder
@@ -39,7 +40,7 @@ func (h *pushHandler) handleGossip(senderKey identity.PublicKey, request *wire.G
 			return wire.StatusRefused.NewReply()
 		}
 		h.views.refreshView() // The sender may have entered the node's groups, and an earlier save may take long.
-		if err := h.state.saveChanges(); err != nil {
+		if err := h.state.SaveChanges(); err != nil {
 			h.logger.Warn("cannot save the member table", "error", err)
 			return wire.StatusDiskFailed.NewReply()
 		}

@@ -6,7 +6,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 )
 
 // Behind a partition, each lease that ends takes others with it up to a lease duration later. Evictions must not follow each other faster.
@@ -42,13 +41,7 @@ func (g *leaseGrantor) countRecentlyEvicted(view *View, subject placement.Positi
 	if g.mutex.Unlock(); len(positions) == 0 {
 		return 0
 	}
-	for _, member := range view.Members {
-		if member.State == identity.StateActive {
-			positions = append(positions, member.Position())
-		}
-	}
-	slices.SortFunc(positions, placement.Position.Compare)
-	nonSigners := slices.DeleteFunc(memberview.SelectPanel(placement.NewRingOf(slices.Compact(positions)), subject), func(position placement.Position) bool {
+	nonSigners := slices.DeleteFunc(view.SelectPanelWithFormer(subject, positions), func(position placement.Position) bool {
 		return slices.ContainsFunc(votes, func(vote identity.EvictionVote) bool { return vote.Signer == position })
 	})
 	return max(len(nonSigners)-(panelSize-len(votes)), 0)

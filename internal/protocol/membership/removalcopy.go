@@ -33,7 +33,7 @@ type removalCountCopier struct {
 
 // listCountHolders returns the panel of subject, and the joiners and leavers that rank on it.
 func listCountHolders(view *View, subject placement.Position) []*identity.Member {
-	if len(view.Members) == view.ActiveCount {
+	if view.MemberCount == view.ActiveCount {
 		return view.ListPanel(subject)
 	}
 	return memberview.AppendDistinct(view.ListPanel(subject), view.GetMembers(memberview.SelectPanel(view.PresentRing, subject))...)
@@ -73,11 +73,11 @@ func (c *removalCountCopier) startCopy() {
 func (c *removalCountCopier) listUncounted() (subjects []placement.Position) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	view, table := c.publisher.GetLocalState().View, &c.directory.table
+	view, table := c.publisher.GetLocalState().View, c.directory.table
 	if view == c.checkedView || view.ActiveCount > memberview.MaxSurveyedCount || table.GetTombstoneDigest() == 0 && !table.Retirement.Mark.Marker.IsMarker() {
 		return nil
 	}
-	for _, member := range view.Members {
+	for _, member := range view.ListMembers() {
 		if _, found := c.grants.missedRemovals[member.Position()]; !found && needsMissedRemovals(view, member.Position()) {
 			subjects = append(subjects, member.Position())
 		}
@@ -134,7 +134,7 @@ func (c *removalCountCopier) storeCounts(digest wire.Version, subjects []placeme
 			if c.grants.missedRemovals[subject] = missed; missed.EvictedCount > 0 {
 				c.grants.latestEvictions = nil // The node may have stored the missed ones in another order.
 			}
-			c.grants.state.noteChange()
+			c.grants.state.NoteChange()
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -12,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 	"github.com/fenwick-commons/fenwick/internal/rules/retirement"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
@@ -20,7 +22,7 @@ import (
 // retirer is the task that brings the table into line with the latest snapshot. It starts with the first snapshot.
 type retirer struct {
 	*nodeContext
-	state     *stateStore
+	state     *statestore.Store
 	directory *memberDirectory
 	publisher *localStatePublisher
 	views     *viewBuilder
@@ -79,8 +81,8 @@ func (r *retirer) runPass() (isFinished bool) {
 
 // applyStatements applies the latest snapshot, and removes the retired tombstones.
 func (r *retirer) applyStatements() {
-	r.state.mutex.Lock() // Neither a save nor a change of the generation may come between the steps.
-	defer r.state.mutex.Unlock()
+	r.state.Lock() // Neither a save nor a change of the generation may come between the steps.
+	defer r.state.Unlock()
 	set, generation, state := r.features.GetSet(), r.directory.GetGeneration(), r.publisher.GetLocalState().Retirement
 	if set != r.appliedSet || generation != r.appliedGeneration {
 		r.appliedSet, r.appliedGeneration, state = set, generation, state.ApplyStatements(set, generation)
@@ -95,7 +97,7 @@ func (r *retirer) applyStatements() {
 	removedCount := r.directory.table.RemoveRetiredTombstones(r.position)
 	if removedCount > 0 || state.Mark != previous.Mark {
 		r.logger.Info("applied a membership snapshot", "floor", state.Mark.Floor, "retired_count", removedCount)
-		r.state.requestRewrite() // The log cannot describe a removal.
+		r.state.RequestRewrite() // The log cannot describe a removal.
 	}
 	if removedCount > 0 || state != previous {
 		r.views.publishView()
@@ -137,9 +139,13 @@ func (r *retirer) tryRenewNewcomer(evicted *identity.Member) bool {
 // listRetiredMembers returns the present members that the snapshot retires.
 func (r *retirer) listRetiredMembers() []*identity.Member {
 	view := r.views.refreshView()
-	return slices.DeleteFunc(slices.Clone(view.Members), func(member *identity.Member) bool {
-		return !view.GetSnapshot().Retires(membertable.GetTenure(member))
-	})
+	var retired []placement.Position
+	for member := range view.WalkSummaries() {
+		if view.GetSnapshot().Retires(membertable.ToTenure(member)) {
+			retired = append(retired, member.Position)
+		}
+	}
+	return view.GetMembers(retired)
 }
 
 // confirmRemovals returns an eviction for each of retired that the node's peers have forgotten. Its only vote is a placeholder.
@@ -165,7 +171,7 @@ func (r *retirer) confirmRemovals(retired []*identity.Member) (evicted []*identi
 // selectPeers returns the node's panel, and a few members that are not retired. In an old table, most of the panel may be.
 func (r *retirer) selectPeers() []*identity.Member {
 	view := r.publisher.GetLocalState().View
-	listed := slices.DeleteFunc(slices.Clone(view.Members), func(member *identity.Member) bool {
+	listed := slices.DeleteFunc(view.ListMembers(), func(member *identity.Member) bool {
 		return member == view.Self || member.State != identity.StateActive || view.GetSnapshot().Retires(membertable.GetTenure(member))
 	})
 	return memberview.AppendDistinct(view.ListPanel(r.position), r.client.DrawResponsive(listed, quorum.Intersecting)...)

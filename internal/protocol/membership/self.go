@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lease"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
@@ -16,7 +17,7 @@ import (
 // ownRecordWriter signs and stores the successors of the node's own record.
 type ownRecordWriter struct {
 	*nodeContext
-	state     *stateStore
+	state     *statestore.Store
 	directory *memberDirectory
 	publisher *localStatePublisher
 	gossip    *gossip.Spreader
@@ -111,7 +112,7 @@ func (w *ownRecordWriter) changeSelf(expected *identity.Member, event lifecycle.
 		return nil
 	}
 	if event.IsExit() {
-		return w.state.saveBefore(membertable.SavedMember{Member: signed, StoredAtUnix: w.runtime.WallTime().Unix()}, publish)
+		return w.state.SaveBefore(membertable.SavedMember{Member: signed, StoredAtUnix: w.runtime.WallTime().Unix()}, publish)
 	}
 	return publish()
 }
@@ -138,7 +139,7 @@ func (w *ownRecordWriter) beginTenure(next identity.Member) {
 func (w *ownRecordWriter) storeSelf(signed *identity.Member) {
 	w.merger.storeMember(signed)
 	w.gossip.Announce(signed)
-	w.state.requestSave()
+	w.state.RequestSave()
 }
 
 // selectAddresses returns the addresses for the successor of own. The caller holds mutex.

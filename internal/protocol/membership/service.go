@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -23,6 +24,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/probe"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
 
@@ -31,15 +33,18 @@ type Config struct {
 	Runtime sched.Runtime
 	FS      vfs.FS
 	// MemoryFS, unless nil, lasts until the machine reboots. Without it, the node confirms no clean start across its own restart.
-	MemoryFS    vfs.FS
-	Account     *quota.Account
-	Client      *rpc.Client
-	Logger      *slog.Logger
-	Network     *identity.Network
-	Key         identity.PrivateKey
-	Certificate identity.Certificate
-	Addresses   []string
-	Bootstrap   []transport.Peer
+	MemoryFS vfs.FS
+	Account  *quota.Account
+	Client   *rpc.Client
+	Logger   *slog.Logger
+	Network  *identity.Network
+	// Founders and MinBaseCount are those of statestore.Config. The network's founders are those of Founders and of Network.
+	Founders     *memberbase.Base
+	MinBaseCount int
+	Key          identity.PrivateKey
+	Certificate  identity.Certificate
+	Addresses    []string
+	Bootstrap    []transport.Peer
 	// ShouldRejoin makes a node that has finished a leave join again.
 	ShouldRejoin bool
 	// Statements, unless nil, has the network's feature level, and MaxFeatureLevel is that of the build.
@@ -74,7 +79,7 @@ type Service struct {
 	*statePersister
 	*statusReporter
 
-	state        *stateStore
+	state        *statestore.Store
 	snapshots    *recovery.SnapshotStore
 	confirmation *confirmationState
 	views        *viewBuilder
@@ -112,12 +117,12 @@ func New(config Config) (*Service, error) {
 	if err := s.initializeSelf(config.Certificate, config.ShouldRejoin); err != nil {
 		return nil, err
 	}
-	view := s.views.beginViewChange().BuildView(s.table.BuildIndexRing(s.network.GetRingCount()))
+	view := s.views.beginViewChange().BuildView()
 	ledger := s.restoreLedger(saved, view, hasRecord)
 	if err := s.sealer.load(&saved, view, &ledger); err != nil {
 		return nil, err
 	}
-	isNewFounder := s.tableState == lifecycle.TableInitial && s.isFounder[s.position]
+	isNewFounder := s.tableState == lifecycle.TableInitial && s.isFounder(s.position)
 	isTableLost := s.tableState != lifecycle.TableEstablished && !isNewFounder
 	if isTableLost {
 		saved.MissedActivations, saved.CopiedActivations = nil, nil
@@ -136,7 +141,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.sealer.updatePanels()
 	if saved.Authority == nil {
-		s.state.requestSave() // The saved table is what ties the directory to this network.
+		s.state.RequestSave() // The saved table is what ties the directory to this network.
 	}
 	return s, nil
 }
@@ -146,7 +151,7 @@ func (s *Service) Start() {
 	s.runtime.Go(s.heartbeats.run)
 	s.Spreader.Start()
 	s.runtime.Go(func() {
-		s.state.run(s.network.LeaseDuration(), s.network.Scale(time.Hour), func() int { return len(s.GetLocalState().Members) })
+		s.state.Run(s.network.LeaseDuration(), s.network.Scale(time.Hour), func() int { return s.GetLocalState().MemberCount })
 	})
 	s.runtime.Go(s.views.runViewUpdates)
 	s.runtime.Go(s.confirmer.runConfirmations)

@@ -20,7 +20,7 @@ func TestOnlyDistantChangesAreDeferred(t *testing.T) {
 			isNearby[member] = true
 		}
 	}
-	for _, member := range view.Members {
+	for _, member := range view.ListMembers() {
 		if member == view.Self {
 			continue
 		}

@@ -60,9 +60,9 @@ func (d *memberDirectory) handleCompareTombstones(request *wire.CompareTombstone
 func (d *memberDirectory) ListUnshared(buckets []uint8, isShared map[wire.Version]bool) (members []*identity.Member) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	for _, known := range d.table.ListEntries(buckets) {
-		if !isShared[known.Version] {
-			members = append(members, known.Member)
+	for _, version := range d.table.ListVersions(buckets) {
+		if !isShared[version] {
+			members = append(members, d.table.FindVersion(version))
 		}
 	}
 	return members
@@ -72,7 +72,7 @@ func (d *memberDirectory) SelectMissing(versions []wire.Version) (missing []wire
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	missing = slices.DeleteFunc(versions, func(version wire.Version) bool {
-		if d.table.FindVersion(version) != nil {
+		if d.table.HasVersion(version) {
 			return true
 		}
 		successor := d.table.FindSuccessor(version)
@@ -112,6 +112,6 @@ func (d *memberDirectory) KeepRevokedRecord(verified *identity.Member) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.table.KeepRevokedRecord(verified); d.table.HasUnsavedRevokedRecords {
-		d.state.noteChange()
+		d.state.NoteChange()
 	}
 }

@@ -21,7 +21,7 @@ func (g *leaseGrantor) recordGrantee(heartbeat *wire.Heartbeat) {
 	}
 	isReset := heartbeat.FullDigest == g.directory.table.ComputeFullDigest() && g.missedRemovals.resetCounts(grantee.Position)
 	if isAcknowledged := g.revocations.noteHeartbeat(grantee.Position, heartbeat.RevocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged || isReset {
-		g.state.noteChange()
+		g.state.NoteChange()
 	}
 }
 
@@ -57,8 +57,8 @@ func (g *leaseGrantor) buildVote(subject *identity.Member) wire.EvictReply {
 		vote.KnownPanelSize = grantee.PanelSize
 		return vote
 	}
-	wasActive := func(member *identity.Member) bool { // State disregards an eviction.
-		return member.State == identity.StateActive || member.Position() == g.position
+	wasActive := func(member identity.Summary) bool { // State disregards an eviction.
+		return member.State == identity.StateActive || member.Position == g.position
 	}
 	vote.IsWitness = g.hasEveryEviction() && slices.Contains(g.selectPanelWith(subject.Position(), g.revocations.positions, wasActive), g.position)
 	vote.IsNewcomer = g.directory.getSelf().GetRelativeIncarnation() > 0 || g.directory.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
@@ -88,8 +88,8 @@ func (g *leaseGrantor) countEvictedGrantors(subject placement.Position, missedCo
 		return missedCount
 	}
 	missed := slices.Compact(slices.SortedFunc(slices.Values(latest[len(latest)-missedCount:]), placement.Position.Compare))
-	isOtherActive := func(member *identity.Member) bool {
-		return member.GetState() == identity.StateActive && !slices.Contains(missed, member.Position())
+	isOtherActive := func(member identity.Summary) bool {
+		return member.GetState() == identity.StateActive && !slices.Contains(missed, member.Position)
 	}
 	for _, position := range g.selectPanelWith(subject, missed, isOtherActive) {
 		if slices.Contains(missed, position) {
@@ -117,12 +117,8 @@ func (g *leaseGrantor) hasEveryEviction() bool {
 }
 
 // selectPanelWith returns the panel of subject among revoked and the members of the table for which isCandidate is true. The caller holds mutex.
-func (g *leaseGrantor) selectPanelWith(subject placement.Position, revoked []placement.Position, isCandidate func(*identity.Member) bool) []placement.Position {
-	positions := slices.Clone(revoked)
-	for _, member := range g.directory.table.Members {
-		if member.State != identity.StateRevoked && isCandidate(member) {
-			positions = append(positions, member.Position())
-		}
-	}
-	return memberview.SelectPanel(placement.NewRingOf(positions), subject)
+func (g *leaseGrantor) selectPanelWith(subject placement.Position, revoked []placement.Position, isCandidate func(identity.Summary) bool) []placement.Position {
+	return memberview.SelectPanelWith(g.directory.table.TakeSnapshot(), subject, revoked, func(member identity.Summary) bool {
+		return member.State != identity.StateRevoked && isCandidate(member)
+	})
 }

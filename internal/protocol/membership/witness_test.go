@@ -7,6 +7,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
@@ -102,8 +103,8 @@ func TestMemberWithAnotherViewIsUnaware(t *testing.T) {
 	n := startTestNetwork(t, 12)
 	service := n.services[11]
 	current := service.GetLocalState().View
-	other := &View{Self: current.Self, ActiveCount: current.ActiveCount - 1}
-	other.Members = slices.DeleteFunc(slices.Clone(current.Members), func(member *identity.Member) bool { return member.Position() == n.certificates[1].Position })
+	isMissing := func(member *identity.Member) bool { return member.Position() == n.certificates[1].Position }
+	other := memberview.New(current.Self, slices.DeleteFunc(current.ListMembers(), isMissing), 1)
 	for expectedCount, view := range map[int]*View{0: current, 9: other} {
 		actualCount := -1
 		n.processes[11].Go(func() {

@@ -169,13 +169,15 @@ func (t *excessTable) fetchOnce() {
 
 // drawMembers returns up to count other present members: from each of count equal parts of the table, the first after a random index.
 func (t *excessTable) drawMembers(count int) (drawn []*identity.Member) {
-	members := t.config.ListMembers()
+	members := t.config.ListSummaries()
 	for partIndex := range count {
 		part := members[partIndex*len(members)/count : (partIndex+1)*len(members)/count]
 		firstIndex := sched.DrawInt(t.config.Runtime, max(len(part), 1))
 		for offset := range part {
-			if member := part[(firstIndex+offset)%len(part)]; member.IsPresent() && member.Position() != t.config.Certificate.Position {
-				drawn = append(drawn, member)
+			if member := part[(firstIndex+offset)%len(part)]; member.IsPresent() && member.Position != t.config.Certificate.Position {
+				if found := t.config.FindMember(member.Position); found != nil {
+					drawn = append(drawn, found)
+				}
 				break
 			}
 		}

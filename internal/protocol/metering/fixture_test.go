@@ -98,7 +98,7 @@ func (f *fleet) startNode(n *testNode) {
 	n.Service = New(Config{
 		Runtime: n.process, FS: n.fs, Account: account, Client: n.client, Logger: slog.New(slog.DiscardHandler), Network: f.networkFile,
 		Key: n.key, Certificate: n.member.Certificate,
-		GetView: func() View { return nodeView{f, n.member} }, ListMembers: func() []*identity.Member { return f.members }, FindMember: f.findMember,
+		GetView: func() View { return nodeView{f, n.member} }, ListSummaries: f.listSummaries, FindMember: f.findMember,
 		FindNearestHolder: func(key record.Key) *identity.Member { return f.findGroup(key)[0].member },
 		IsComplete:        func(record.Key) bool { return !n.isIncomplete },
 		ListGroup: func(key record.Key) (members []*identity.Member) {
@@ -242,4 +242,11 @@ func runInProcess(runtime sched.Runtime, n *testNode, function func()) {
 		finished.Notify()
 	})
 	finished.Wait(sched.Forever)
+}
+
+func (f *fleet) listSummaries() (summaries []identity.Summary) {
+	for _, member := range f.members {
+		summaries = append(summaries, member.Summarize())
+	}
+	return summaries
 }

@@ -51,8 +51,8 @@ type Config struct {
 	Key         identity.PrivateKey
 	Certificate identity.Certificate
 
-	GetView     func() View
-	ListMembers func() []*identity.Member
+	GetView       func() View
+	ListSummaries func() []identity.Summary
 	// FindMember returns the record in any state, or nil.
 	FindMember func(placement.Position) *identity.Member
 	// FindNearestHolder returns the member of the key's group that is quickest to ask, or nil.

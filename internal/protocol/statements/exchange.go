@@ -121,12 +121,12 @@ func appendIDs(ids []identity.StatementID, statements []identity.Statement) []id
 // announceSet sends the digest to announcementFanout random members. The caller may ignore the replies.
 func (s *Service) announceSet() *rpc.Fanout {
 	request := wire.Encode(wire.MethodAnnounceStatements, &wire.AnnounceStatements{Digest: s.GetSet().GetDigest()})
-	fanout, candidates := s.config.Client.NewFanout(transport.ClassRepair, requestTimeout), s.config.ListMembers()
+	fanout, candidates := s.config.Client.NewFanout(transport.ClassRepair, requestTimeout), s.config.ListSummaries()
 	for len(candidates) > 0 && fanout.CountPending() < announcementFanout {
 		index := sched.DrawInt(s.config.Runtime, len(candidates))
-		member := candidates[index]
+		member := s.config.FindMember(candidates[index].Position)
 		candidates[index], candidates = candidates[0], candidates[1:]
-		if member.IsPresent() && member.Certificate.PublicKey != s.config.PublicKey && !s.config.Client.IsDown(member) {
+		if member != nil && member.IsPresent() && member.Certificate.PublicKey != s.config.PublicKey && !s.config.Client.IsDown(member) {
 			fanout.Send(member, request)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
@@ -29,8 +30,9 @@ type Config struct {
 	Logger    *slog.Logger
 	Network   *identity.Network
 	PublicKey identity.PublicKey
-	// ListMembers returns the member table in a slice that the caller owns. Open does not call it.
-	ListMembers func() []*identity.Member
+	// ListSummaries returns the member table in a slice that the caller owns, and FindMember one record or nil. Open calls neither.
+	ListSummaries func() []identity.Summary
+	FindMember    func(placement.Position) *identity.Member
 	// OnChange follows each change of the set after Open. It must not wait, and may call only GetSet.
 	OnChange func()
 }

@@ -27,13 +27,13 @@ func (x Index) ListOldGroups(newcomer *identity.Member) (groups []OldGroup) {
 	if len(x.pending) == 0 {
 		return nil
 	}
-	var holders []placement.Holder
-	for _, member := range x.present {
-		if isDisplacing(member) || member.Position() == newcomer.Position() {
-			holders = append(holders, member.Certificate.ToHolder())
+	var others []placement.RoleChange
+	for position := range x.presentRing.WalkSuccessors(placement.Position{}) {
+		if member, _ := x.table.FindSummary(position); !isDisplacing(member) && position != newcomer.Position() {
+			others = append(others, placement.NewRemoval(position))
 		}
 	}
-	keys, ringCount := x.presentRing.Derive(holders).FindResponsibility(newcomer.Position()), x.presentRing.GetRingCount()
+	keys, ringCount := x.presentRing.ChangeRoles(others...).FindResponsibility(newcomer.Position()), x.presentRing.GetRingCount()
 	// If consecutive revoked members are holders of a key in a part, they are holders of one of its ends, or of their midpoint within it.
 	var midpoints []record.Key
 	for distance := range quorum.Write {
@@ -62,11 +62,11 @@ func (x Index) listGroupsAtEnds(keys record.Range) (members []*identity.Member) 
 	for _, key := range []record.Key{keys.First, keys.Last} {
 		displacingCount := 0
 		for position := range x.presentRing.WalkNearest(key) {
-			member := getMember(x.present, position)
+			member := x.table.FindMember(position)
 			if member.State == identity.StateActive && !slices.Contains(members, member) {
 				members = append(members, member)
 			}
-			if isDisplacing(member) {
+			if isDisplacing(member.Summarize()) {
 				displacingCount++
 			}
 			if displacingCount == quorum.GroupSize {

@@ -45,7 +45,8 @@ func (h Holders) GetWriteQuorum() int { return quorum.GroupSize - h.getMaxMissin
 
 // Index finds the Holders of a key in one member table. It is immutable, and the zero value has no revocation.
 type Index struct {
-	pending, present         []*identity.Member // ascending by position
+	pending                  []*identity.Member // ascending by position
+	table                    Table
 	pendingRing, presentRing *placement.Ring
 	// These report that the displacing members, and the permanent founders, outnumber the pending revocations. Otherwise the revoked members
 	// may have evicted them: that takes 2/3 of a panel, and the evicted ones regain their leases only once half of the network is revoked.
@@ -53,41 +54,51 @@ type Index struct {
 }
 
 // isDisplacing reports whether member, which is present, counts towards nearbyActiveCount.
-func isDisplacing(member *identity.Member) bool {
-	return member.State == identity.StateActive && !member.IsHiddenFromRevoked()
+func isDisplacing(member identity.Summary) bool {
+	return member.State == identity.StateActive && !member.IsHiddenFromRevoked
 }
 
 // isPermanentFounder reports whether member, which is present, is a founder that has always been active.
-func isPermanentFounder(member *identity.Member) bool {
+func isPermanentFounder(member identity.Summary) bool {
 	return member.Incarnation == 0 && member.GetStateSequence() == 0
 }
 
-// Derive returns the index of a table with the revocations in pending and the members in present, which both ascend by position.
-// presentRing has the latter. It reuses the ring order of x.
-func (x Index) Derive(pending, present []*identity.Member, presentRing *placement.Ring) Index {
+// Table has the records of the present members.
+type Table interface {
+	FindMember(position placement.Position) *identity.Member
+	FindSummary(position placement.Position) (_ identity.Summary, exists bool)
+}
+
+// Census counts the present members that decide whether a set of revoked ones may have evicted the others. The zero value has none.
+type Census struct{ displacingCount, founderCount int }
+
+// CountMember adds increment, which is 1 or -1, for member if that is present.
+func (c *Census) CountMember(member identity.Summary, increment int) {
+	if member.IsPresent() && isDisplacing(member) {
+		c.displacingCount += increment
+	}
+	if member.IsPresent() && isPermanentFounder(member) {
+		c.founderCount += increment
+	}
+}
+
+// Derive returns the index of table, which has the revocations in pending. Those ascend by position. presentRing and census have its present members.
+// It reuses the ring order of x.
+func (x Index) Derive(pending []*identity.Member, table Table, presentRing *placement.Ring, census Census) Index {
 	if len(pending) == 0 {
 		return Index{}
 	}
-	activeCount, founderCount := 0, 0
-	for _, member := range present {
-		if isDisplacing(member) {
-			activeCount++
+	pendingRing := x.pendingRing
+	if !slices.Equal(pending, x.pending) {
+		holders := make([]placement.Holder, len(pending))
+		for index, member := range pending {
+			holders[index] = member.Certificate.ToHolder()
 		}
-		if isPermanentFounder(member) {
-			founderCount++
-		}
-	}
-	holders := make([]placement.Holder, len(pending))
-	for index, member := range pending {
-		holders[index] = member.Certificate.ToHolder()
-	}
-	base := x.pendingRing
-	if base == nil {
-		base = placement.NewRings(presentRing.GetRingCount(), nil)
+		pendingRing = placement.NewRings(presentRing.GetRingCount(), holders)
 	}
 	return Index{
-		pending: pending, present: present, pendingRing: base.Derive(holders), presentRing: presentRing,
-		hasActiveMajority: activeCount > len(pending), hasFounderMajority: founderCount > len(pending),
+		pending: pending, table: table, pendingRing: pendingRing, presentRing: presentRing,
+		hasActiveMajority: census.displacingCount > len(pending), hasFounderMajority: census.founderCount > len(pending),
 	}
 }
 
@@ -103,7 +114,7 @@ func (x Index) FindHolders(key record.Key) (holders Holders) {
 	for position := range x.pendingRing.WalkNearest(key) {
 		member := getMember(x.pending, position)
 		for nearerCount < len(nearby) && nearby[nearerCount].Certificate.ToHolder().IsNearer(key, member.Certificate.ToHolder()) {
-			if x.hasFounderMajority && isPermanentFounder(nearby[nearerCount]) {
+			if x.hasFounderMajority && isPermanentFounder(nearby[nearerCount].Summarize()) {
 				founderCount++
 			}
 			nearerCount++
@@ -130,7 +141,7 @@ func getMember(members []*identity.Member, position placement.Position) *identit
 // appendNearbyActive appends up to nearbyActiveCount displacing members to the empty nearby, nearest to key first.
 func (x Index) appendNearbyActive(nearby []*identity.Member, key record.Key) []*identity.Member {
 	for position := range x.presentRing.WalkNearest(key) {
-		if member := getMember(x.present, position); isDisplacing(member) {
+		if member := x.table.FindMember(position); isDisplacing(member.Summarize()) {
 			nearby = append(nearby, member)
 		}
 		if len(nearby) == nearbyActiveCount {

@@ -60,7 +60,22 @@ func buildIndex(ringCount int, pending, present []*identity.Member) Index {
 	for _, members := range [][]*identity.Member{pending, present} {
 		slices.SortFunc(members, func(a, b *identity.Member) int { return a.Position().Compare(b.Position()) })
 	}
-	return Index{}.Derive(pending, present, buildRing(ringCount, present))
+	var census Census
+	for _, member := range present {
+		census.CountMember(member.Summarize(), 1)
+	}
+	return Index{}.Derive(pending, sortedTable(present), buildRing(ringCount, present), census)
+}
+
+// sortedTable is a Table that ascends by position.
+type sortedTable []*identity.Member
+
+func (t sortedTable) FindMember(position placement.Position) *identity.Member {
+	return getMember(t, position)
+}
+
+func (t sortedTable) FindSummary(position placement.Position) (identity.Summary, bool) {
+	return t.FindMember(position).Summarize(), true
 }
 
 var (

@@ -29,8 +29,9 @@ func startLink(directory *datadir.Directory, config datadir.Config, credentials 
 	if l.transport, err = p2p.New(p2p.Config{
 		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen, AdvertisedAddresses: config.Peers.Advertise,
 		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
-		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, OnAddressesChanged: func([]string) { l.publishAddresses() },
-		GetNeighbors: l.getNeighbors, IsMember: l.isMember, Logger: logger,
+		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, ListPeerChanges: l.listPeerChanges,
+		OnAddressesChanged: func([]string) { l.publishAddresses() },
+		GetNeighbors:       l.getNeighbors, IsMember: l.isMember, Logger: logger,
 		IsHeartbeat: func(kind uint8) bool { return wire.Method(kind) == wire.MethodHeartbeat },
 	}); err != nil {
 		return nil, fmt.Errorf("peers.listen: %w", err)
@@ -85,6 +86,13 @@ func (l *link) listPeers(yield func(transport.Peer) bool) {
 	if running := l.node.Load(); running != nil {
 		running.IteratePeers()(yield)
 	}
+}
+
+func (l *link) listPeerChanges() (transport.PeerChanges, bool) {
+	if running := l.node.Load(); running != nil {
+		return running.ListPeerChanges()
+	}
+	return transport.PeerChanges{}, false
 }
 
 func parseBootstrapPeers(texts []string) ([]transport.Peer, error) {

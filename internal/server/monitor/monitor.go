@@ -4,6 +4,7 @@ package monitor
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -65,8 +66,8 @@ type Config struct {
 	FilesystemID uint64
 
 	TakeSnapshot func() Snapshot
-	// ListMembers returns the member table in ascending order of position, in a slice that the caller owns.
-	ListMembers func() []*identity.Member
+	// WalkMembers yields the member table from start on, in ascending order of position.
+	WalkMembers func(start placement.Position) iter.Seq[*identity.Member]
 	CountRange  func(record.Range) (count, bytes int64)
 	// IsOverAllowance is metering.Service.IsOverAllowance.
 	IsOverAllowance func(placement.Position) bool

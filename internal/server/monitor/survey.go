@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -30,7 +31,7 @@ const (
 
 // SurveyNetwork asks every present member for its report, through a tree of relays, and returns within surveyTimeout.
 func (s *Service) SurveyNetwork() api.NetworkStatus {
-	members := slices.DeleteFunc(s.ListMembers(), func(member *identity.Member) bool { return !member.IsPresent() })
+	members := s.listSurveyed(&wire.Survey{Last: placement.Position(record.FullRange.Last)})
 	ring, reports := s.TakeSnapshot().View.Ring, s.collectReports(members, s.Runtime.Now().Add(surveyTimeout))
 	spaceNotice := health.DivideSharedSpace(reports)
 	status := health.EvaluateNetwork(ring, members, reports)
@@ -45,10 +46,20 @@ func (s *Service) HandleSurvey(request *wire.Survey) transport.Message {
 	if s.relayCount.Add(1) > maxRelayCount {
 		return wire.StatusRefused.NewReply()
 	}
-	members := slices.DeleteFunc(s.ListMembers(), func(member *identity.Member) bool {
-		return !member.IsPresent() || !isSurveyed(request, member.Position())
-	})
+	members := s.listSurveyed(request)
 	return wire.Encode(wire.StatusOK, &wire.SurveyReply{Reports: s.collectReports(members, s.Runtime.Now().Add(min(request.Timeout, surveyTimeout)))})
+}
+
+// listSurveyed returns the present members in the range of survey.
+func (s *Service) listSurveyed(survey *wire.Survey) (members []*identity.Member) {
+	for member := range s.WalkMembers(survey.First) {
+		if member.Position().Compare(survey.Last) > 0 {
+			break
+		} else if member.IsPresent() {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 func isSurveyed(survey *wire.Survey, position placement.Position) bool {

@@ -3,6 +3,7 @@ package monitor
 import (
 	"flag"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
@@ -38,7 +40,9 @@ func TestSurveyCoversNetwork(t *testing.T) {
 			}
 			process, isRefusing := scheduler.NewProcess(fmt.Sprint(index)), random.Float64() < testCase.refusingShare
 			service := &Service{Config: Config{
-				Runtime: process, Client: rpc.NewClient(process, links.Attach(process, key, ""), key), ListMembers: func() []*identity.Member { return slices.Clone(members) },
+				Runtime: process, Client: rpc.NewClient(process, links.Attach(process, key, ""), key), WalkMembers: func(start placement.Position) iter.Seq[*identity.Member] {
+					return membertable.NewSnapshot(1, members).WalkMembers(start)
+				},
 			}}
 			service.Client.Serve(func(sender identity.PublicKey, _ transport.Class, request transport.Message) transport.Message {
 				switch requestCounts[sender]++; {

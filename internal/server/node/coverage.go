@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -36,11 +35,9 @@ func (n *Node) checkNearbyGroups(coverage *groupCoverage) {
 // findNearbyKeys returns the range that the leaver would have without its neighbors, which may have displaced it.
 func findNearbyKeys(view *membership.View) record.RangeSet {
 	self := view.Self.Certificate
-	neighbors, holders := view.Ring.ListNeighbors(self.GetRingPositions(), quorum.GroupSize), []placement.Holder{self.ToHolder()}
-	for position := range view.Ring.WalkNearestByIdentity(record.Key(self.Position)) {
-		if _, isNeighbor := slices.BinarySearchFunc(neighbors, position, placement.Position.Compare); !isNeighbor {
-			holders = append(holders, view.GetMember(position).Certificate.ToHolder())
-		}
+	changes := []placement.RoleChange{self.ToHolder().ToRoleChange()}
+	for _, position := range view.Ring.ListNeighbors(self.GetRingPositions(), quorum.GroupSize) {
+		changes = append(changes, placement.NewRemoval(position))
 	}
-	return view.Ring.Derive(holders).FindResponsibility(self.Position)
+	return view.Ring.WithRoles(placement.RoleLimited).ChangeRoles(changes...).FindResponsibility(self.Position)
 }

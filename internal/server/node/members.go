@@ -19,8 +19,8 @@ func (n *Node) ListMembers() []api.Member {
 // IterateMembers implements api.Node.
 func (n *Node) IterateMembers(start placement.Position) iter.Seq[api.Member] {
 	return func(yield func(api.Member) bool) {
-		for _, member := range n.membership.ListMembers() {
-			if member.Position().Compare(start) >= 0 && !yield(n.describeMember(member)) {
+		for member := range n.membership.WalkMembers(start) {
+			if !yield(n.describeMember(member)) {
 				return
 			}
 		}

@@ -10,7 +10,7 @@ import (
 func (n *Node) newMetering(fs vfs.FS) *metering.Service {
 	return metering.New(metering.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network,
-		Key: n.config.Key, Certificate: n.config.Certificate, ListMembers: n.membership.ListMembers, FindMember: n.membership.FindMember,
+		Key: n.config.Key, Certificate: n.config.Certificate, ListSummaries: n.membership.ListSummaries, FindMember: n.membership.FindMember,
 		GetView:           func() metering.View { return n.membership.GetLocalState().View },
 		FindNearestHolder: func(key record.Key) *identity.Member { return n.replication.Reader.FindNearestHolder(key) },
 		ListGroup: func(key record.Key) []*identity.Member {

@@ -34,10 +34,23 @@ func (n *Node) GetNeighbors() map[identity.PublicKey]bool {
 // IteratePeers yields the keys and addresses of the present members. The caller must not modify the addresses.
 func (n *Node) IteratePeers() iter.Seq[transport.Peer] {
 	return func(yield func(transport.Peer) bool) {
-		for _, member := range n.membership.ListMembers() {
+		for member := range n.membership.WalkMembers(placement.Position{}) {
 			if member.IsPresent() && !yield(transport.Peer{PublicKey: member.Certificate.PublicKey, Addresses: member.Addresses}) {
 				return
 			}
 		}
 	}
+}
+
+// ListPeerChanges returns what has changed in IteratePeers since the previous call, or false if it cannot tell. Calls must not overlap.
+func (n *Node) ListPeerChanges() (changes transport.PeerChanges, isComplete bool) {
+	keys, isComplete := n.membership.ListChangedKeys(&n.listedPeers)
+	for _, key := range keys {
+		if member := n.membership.FindSender(key); member != nil && member.IsPresent() {
+			changes.Present = append(changes.Present, transport.Peer{PublicKey: key, Addresses: member.Addresses})
+		} else {
+			changes.Absent = append(changes.Absent, key)
+		}
+	}
+	return changes, isComplete
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -23,6 +24,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/checkpoint"
 	"github.com/fenwick-commons/fenwick/internal/protocol/coordinator"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/metering"
 	"github.com/fenwick-commons/fenwick/internal/protocol/prune"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
@@ -53,6 +55,9 @@ type Config struct {
 	Tuning       Tuning
 	// ShouldRejoin makes a node that has finished a leave join again.
 	ShouldRejoin bool
+	// FoundersBase and MinBaseCount are Founders and MinBaseCount of membership.Config.
+	FoundersBase *memberbase.Base
+	MinBaseCount int
 	// Version names the build to operators.
 	Version string
 	// PruneLogRetention is prunelog.DefaultRetention if it is zero.
@@ -107,6 +112,8 @@ type Node struct {
 	signer      *attest.Signer
 	departed    sched.Signal
 	neighbors   atomic.Pointer[neighborSet]
+	// listedPeers is the table at the last call of ListPeerChanges.
+	listedPeers membertable.Snapshot
 	// getReachabilityAlarm and getHandshakeCount may be nil.
 	getReachabilityAlarm func() error
 	getHandshakeCount    func() int64
@@ -135,6 +142,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	n.membership, err = membership.New(membership.Config{
 		Runtime: runtime, FS: fs, Account: n.account, Client: n.client, Logger: logger, Network: config.Network, Key: config.Key,
 		Certificate: config.Certificate, Addresses: config.Addresses, Bootstrap: config.Bootstrap, ShouldRejoin: config.ShouldRejoin,
+		Founders: config.FoundersBase, MinBaseCount: config.MinBaseCount,
 		MemoryFS: environment.MemoryFS, Statements: n.statements, Notaries: notaryCache, MaxFeatureLevel: identity.MaxFeatureLevel,
 		IsDiskFailed:   func() bool { return n.getDiskFailure() != nil },
 		Hangs:          hangMeter{fs, n},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/statements"
 )
@@ -13,7 +14,8 @@ import (
 func (n *Node) openStatements(fs vfs.FS) (*statements.Service, error) {
 	return statements.Open(statements.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network,
-		PublicKey: n.config.Key.Public(), ListMembers: func() []*identity.Member { return n.membership.ListMembers() },
+		PublicKey: n.config.Key.Public(), ListSummaries: func() []identity.Summary { return n.membership.ListSummaries() },
+		FindMember: func(position placement.Position) *identity.Member { return n.membership.FindMember(position) },
 		OnChange: func() {
 			n.membership.ApplyStatements()
 			n.snapshotter.StartIfRegistrar()

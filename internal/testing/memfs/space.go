@@ -34,3 +34,9 @@ func (*FS) SyncFreedSpace() error { return nil }
 
 // ReserveMetadata does nothing, because metadata takes no space.
 func (*file) ReserveMetadata(int64) error { return nil }
+
+// MapFile implements vfs.FS with a private copy.
+func (f *FS) MapFile(name string) (*vfs.Mapping, error) {
+	content, err := vfs.ReadFile(f, name)
+	return &vfs.Mapping{Content: content}, err
+}

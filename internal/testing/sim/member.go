@@ -185,6 +185,7 @@ func (s *simulation) startNode(m *member) {
 	config := node.Config{
 		Network: s.networkFile, Key: m.key, Certificate: m.certificate, Addresses: []string{m.address},
 		CapacityBytes: m.capacityBytes, Logger: s.newLogger(m), Tuning: s.tuning, Bootstrap: slices.Clone(m.extraBootstrap), ShouldRejoin: m.shouldRejoin,
+		MinBaseCount: s.options.MinBaseCount,
 	}
 	for _, peer := range s.drawAdjacent(s.selectMembers((*member).isStaying), 3) {
 		if peer != m && !m.hasNoBootstrap {

@@ -14,6 +14,7 @@ import (
 
 var (
 	logScripts      = flag.Bool("sim.log", false, "print the log of each scripted run")
+	minBaseCount    = flag.Int("sim.min-base", 0, "fewest records that get a base in each scripted run; by default that of a real node")
 	scriptSeedCount = flag.Uint64("sim.script-seeds", 1, "number of consecutive seeds for each scripted run")
 )
 
@@ -22,7 +23,7 @@ func runPlan[Plan any](t *testing.T, name string, firstSeed uint64, script func(
 	for seed := firstSeed; seed < firstSeed+*scriptSeedCount; seed++ {
 		t.Run(fmt.Sprintf("%s/seed %d", name, seed), func(t *testing.T) {
 			t.Parallel()
-			var options Options
+			options := Options{MinBaseCount: *minBaseCount}
 			if *logScripts {
 				options.Log = t.Output()
 			}

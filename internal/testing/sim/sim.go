@@ -67,6 +67,8 @@ type Options struct {
 	FounderCount int
 	// OldDepartureCount, unless zero, ages the network by that many departures, and has snapshots signed during the faults.
 	OldDepartureCount int
+	// MinBaseCount is that of membership.Config. With zero, Run gives the small tables of half of the seeds a base too.
+	MinBaseCount int
 	// UsesBatches makes the random clients write, confirm and read several records in each call.
 	UsesBatches bool
 	// Log, if set, receives the faults, the deletions and the nodes' logs.
@@ -126,6 +128,9 @@ type simulation struct {
 
 // Run runs the scenario of seed until it ends or a check fails.
 func Run(seed uint64, options Options) Result {
+	if options.MinBaseCount == 0 && seed/uint64(len(seedRingCounts))%2 == 0 {
+		options.MinBaseCount = 3
+	}
 	options.RingCount = cmp.Or(options.RingCount, seedRingCounts[seed%uint64(len(seedRingCounts))])
 	return runScript(seed, options, (*simulation).runScenario)
 }

@@ -87,15 +87,17 @@ func (v *vicinity) getRing() *placement.Ring {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.isRingStale {
-		var holders []placement.Holder
+		var changes []placement.RoleChange
 		for position := range v.members {
-			if member := v.table.FindMember(position); member != nil && member.IsPresent() {
-				if holder, isHolder := memberview.ToHolder(member); isHolder {
-					holders = append(holders, holder)
-				}
+			change := placement.NewRemoval(position)
+			if member := v.table.FindMember(position); member != nil && member.IsPresent() && (member.State == identity.StateActive || len(member.Reach) > 0) {
+				holder := member.Certificate.ToHolder()
+				holder.Reach = member.Reach
+				change = holder.ToRoleChange()
 			}
+			changes = append(changes, change)
 		}
-		v.ring, v.isRingStale = v.ring.Derive(holders), false
+		v.ring, v.isRingStale = v.ring.ChangeRoles(changes...), false
 	}
 	return v.ring
 }

@@ -1,8 +1,6 @@
 package catchup
 
 import (
-	"slices"
-
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -60,8 +58,7 @@ func (c *Copier) copyEveryTable() {
 		status := c.progress.GetStatus()
 		return status.MissedActivations.IsOutdated() && status.LeasedAt == initial.LeasedAt && c.node.HasLease()
 	}
-	ownIndex := max(slices.Index(initial.Members, initial.Self), 0) // Each node begins with another member.
-	for _, peer := range slices.Concat(initial.Members[ownIndex:], initial.Members[:ownIndex]) {
+	for peer := range initial.WalkMembers(initial.Self.Position()) { // Each node begins with another member.
 		if !isApplicable() {
 			return
 		}

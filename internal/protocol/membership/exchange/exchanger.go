@@ -163,5 +163,5 @@ const intervalPerMember = 5 * time.Millisecond
 
 // GetInterval returns the least time between two exchanges that only differing digests cause.
 func GetInterval(network *identity.Network, view *memberview.View) time.Duration {
-	return min(time.Duration(len(view.Members))*intervalPerMember, network.LeaseDuration()/2)
+	return min(time.Duration(view.MemberCount)*intervalPerMember, network.LeaseDuration()/2)
 }

@@ -108,7 +108,7 @@ func (g *Spreader) runGossip() {
 func (g *Spreader) runDelayedRelays() {
 	for {
 		g.delayedSignal.Wait(sched.Forever)
-		maxDelay := min(time.Duration(len(g.node.GetView().Members)+1)*relayDelayPerMember, maxRelayDelay)
+		maxDelay := min(time.Duration(g.node.GetView().MemberCount+1)*relayDelayPerMember, maxRelayDelay)
 		sched.Sleep(g.client.Runtime, time.Duration(sched.DrawInt(g.client.Runtime, int(maxDelay))))
 		g.signal.Notify()
 		sched.Sleep(g.client.Runtime, maxDelay) // Under continuous churn, this triples the records that share a message.
@@ -179,7 +179,7 @@ func (g *Spreader) relayOutbox() bool {
 // so the relays have to multiply that audience only by its ratio to the network. While that is small, fewer targets do.
 func (g *Spreader) selectRelayTargets(view *memberview.View) []*identity.Member {
 	announcedCount := 2 * announcedNeighborCount * view.Ring.GetRingCount()
-	randomCount, neighbors := min(len(view.Members)/announcedCount+1, memberrpc.SampleSize), view.ListNeighbors(g.client.Position, 1)
+	randomCount, neighbors := min(view.MemberCount/announcedCount+1, memberrpc.SampleSize), view.ListNeighbors(g.client.Position, 1)
 	if randomCount < memberrpc.SampleSize && len(neighbors) > 0 && !g.client.GetHealth(neighbors[0]).IsStalled {
 		neighbors = neighbors[:1] // The successors alone form a cycle through all members.
 	}

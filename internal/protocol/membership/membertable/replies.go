@@ -3,7 +3,8 @@ package membertable
 import (
 	"slices"
 
-	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
+	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
@@ -24,10 +25,7 @@ func (t *Table) CompareMembers(request *wire.CompareMembers) (reply wire.Compare
 		if digest == request.Digests[bucket] {
 			continue
 		}
-		reply.Buckets = append(reply.Buckets, uint8(bucket))
-		for _, known := range t.buckets[bucket] {
-			reply.Versions = append(reply.Versions, known.Version)
-		}
+		reply.Buckets, reply.Versions = append(reply.Buckets, uint8(bucket)), t.AppendVersions(reply.Versions, uint8(bucket))
 	}
 	return reply
 }
@@ -56,15 +54,16 @@ func (t *Table) ConfirmRetirement(request *wire.ConfirmRetirement, hasLease bool
 	return wire.Encode(wire.StatusOK, &reply)
 }
 
-// computeVersion returns the version of a record or a tombstone, or zero for nil.
-func computeVersion(member *identity.Member) wire.Version {
-	switch {
-	case member == nil:
+// FindVersionAt returns the version of the record or the tombstone at position, or zero. It decodes nothing.
+func (t *Table) FindVersionAt(position placement.Position) wire.Version {
+	switch found, exists := t.records.peek().findRow(position); {
+	case !exists:
 		return 0
-	case member.GetState() == identity.StateDeparted:
-		return ComputeTombstoneVersion(member)
+	case found.member != nil:
+		return wire.Version(memberbase.ComputeVersion(found.member))
+	default:
+		return wire.Version(t.GetBase().GetVersion(found.slot))
 	}
-	return ComputeRecordID(member)
 }
 
 // ComputeFullDigest covers every record and every tombstone.
@@ -74,7 +73,7 @@ func (t *Table) ComputeFullDigest() wire.Version { return t.ComputeDigest() ^ t.
 func (t *Table) GetTombstoneDigest() wire.Version { return t.tombstones.digest }
 
 // CountTombstones takes constant time.
-func (t *Table) CountTombstones() int { return len(t.tombstoneByVersion) }
+func (t *Table) CountTombstones() int { return t.tombstoneCount }
 
 // HasTombstone reports whether the table has the tombstone with version.
 func (t *Table) HasTombstone(version wire.Version) bool { return t.tombstones.hasVersion(version) }
@@ -84,14 +83,31 @@ func (t *Table) ComputeTombstoneDigests(prefix wire.Version, depth uint8) []wire
 	return t.tombstones.computeChildDigests(prefix, depth)
 }
 
-// ListEntries returns the entries of buckets, which have no tombstones.
-func (t *Table) ListEntries(buckets []uint8) (entries []*Entry) {
-	for bucket := range uint8(wire.BucketCount) {
-		if slices.Contains(buckets, bucket) {
-			entries = append(entries, t.buckets[bucket]...)
+// AppendVersions appends the versions of bucket, which is below wire.BucketCount, in ascending order. It has no tombstones.
+func (t *Table) AppendVersions(versions []wire.Version, bucket uint8) []wire.Version {
+	later := t.buckets[bucket]
+	for slot, version := range t.GetBase().WalkBucket(bucket) {
+		for ; len(later) > 0 && later[0].Version < wire.Version(version); later = later[1:] {
+			versions = append(versions, later[0].Version)
+		}
+		if t.isInBase(slot) {
+			versions = append(versions, wire.Version(version))
 		}
 	}
-	return entries
+	for _, known := range later {
+		versions = append(versions, known.Version)
+	}
+	return versions
+}
+
+// ListVersions returns the versions of those of buckets that are below wire.BucketCount, in the order of CompareMembers.
+func (t *Table) ListVersions(buckets []uint8) (versions []wire.Version) {
+	for bucket := range uint8(wire.BucketCount) {
+		if slices.Contains(buckets, bucket) {
+			versions = t.AppendVersions(versions, bucket)
+		}
+	}
+	return versions
 }
 
 // HandleCompareTombstones answers wire.MethodCompareTombstones.
@@ -102,7 +118,7 @@ func (t *Table) HandleCompareTombstones(request *wire.CompareTombstones, hasSupp
 	reply := wire.CompareTombstonesReply{HasSupport: hasSupport}
 	if len(request.Positions) > 0 {
 		for _, position := range request.Positions {
-			reply.Versions = append(reply.Versions, computeVersion(t.FindMember(position)))
+			reply.Versions = append(reply.Versions, t.FindVersionAt(position))
 		}
 		return wire.Encode(wire.StatusOK, &reply)
 	}

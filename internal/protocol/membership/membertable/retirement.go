@@ -1,8 +1,6 @@
 package membertable
 
 import (
-	"slices"
-
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -41,7 +39,8 @@ func (r RetirementState) ApplyStatements(set *identity.StatementSet, generation 
 
 // IsForgotten reports whether tenure is retired, and the table has no record of its member.
 func (t *Table) IsForgotten(tenure voting.Tenure) bool {
-	return t.entries[tenure.Position] == nil && t.Retirement.Snapshot.Retires(tenure)
+	_, isKnown := t.records.peek().findRow(tenure.Position)
+	return !isKnown && t.Retirement.Snapshot.Retires(tenure)
 }
 
 // ResolveTenure returns the latest known incarnation of the member of tenure, or the marker if it is retired.
@@ -63,35 +62,39 @@ func (t *Table) IsLossAccepted(tenure voting.Tenure, keys record.Range) bool {
 // Export returns the input of the next membership snapshot.
 func (t *Table) Export() *retirement.Table {
 	exported := &retirement.Table{Generation: t.Generation, Latest: &t.Retirement.Snapshot}
-	for _, member := range t.Members {
-		if member.IsPresent() {
-			exported.Present = append(exported.Present, GetTenure(member))
-		} else if member.State != identity.StateRevoked {
-			tombstone := retirement.Tombstone{Tenure: GetTenure(member), StoredAt: t.entries[member.Position()].StoredAt}
-			exported.Tombstones = append(exported.Tombstones, tombstone)
+	records := t.records.peek()
+	records.yieldRows(cursor{}, records.getEnd(), 1, func(next row) bool {
+		switch member := records.getSummary(next); {
+		case member.IsPresent():
+			exported.Present = append(exported.Present, ToTenure(member))
+		case member.State == identity.StateRevoked:
+		case next.member != nil:
+			exported.Tombstones = append(exported.Tombstones, retirement.Tombstone{Tenure: ToTenure(member), StoredAt: t.entries[member.Position].StoredAt})
+		default:
+			exported.Tombstones = append(exported.Tombstones, retirement.Tombstone{Tenure: ToTenure(member), StoredAt: t.getBaseStoredAt(next.slot)})
 		}
-	}
+		return true
+	})
 	return exported
 }
 
+// ToTenure is GetTenure for a summary.
+func ToTenure(member identity.Summary) voting.Tenure {
+	return voting.Tenure{Position: member.Position, Incarnation: member.Incarnation}
+}
+
 // IsRetiredTombstone reports whether RemoveRetiredTombstones removes member.
-func (t *Table) IsRetiredTombstone(member *identity.Member, self placement.Position) bool {
-	return !member.IsPresent() && member.Position() != self && t.Retirement.Snapshot.Retires(GetTenure(member))
+func (r *RetirementState) IsRetiredTombstone(member identity.Summary, self placement.Position) bool {
+	return !member.IsPresent() && member.Position != self && r.Snapshot.Retires(ToTenure(member))
 }
 
 // RemoveRetiredTombstones keeps that of self, and returns the number of the others.
 func (t *Table) RemoveRetiredTombstones(self placement.Position) (count int) {
-	for _, member := range t.Members {
-		if position := member.Position(); t.IsRetiredTombstone(member, self) {
-			version := ComputeTombstoneVersion(member)
-			delete(t.entries, position)
-			delete(t.tombstoneByVersion, version)
-			t.tombstones.removePosition(version)
-			t.indexKey(member.Certificate.PublicKey, position)
+	for member := range t.TakeSnapshot().WalkSummaries(placement.Position{}) {
+		if t.Retirement.IsRetiredTombstone(member, self) {
+			t.RemoveMember(member.Position)
 			count++
 		}
 	}
-	isRemoved := func(member *identity.Member) bool { return t.entries[member.Position()] == nil }
-	t.Members, t.unsaved = slices.DeleteFunc(t.Members, isRemoved), slices.DeleteFunc(t.unsaved, isRemoved)
 	return count
 }

@@ -16,13 +16,13 @@ import (
 // It verifies nothing, and exists for "fenwick bench members".
 type SharedTable struct {
 	mutex      sync.RWMutex // protects the fields below
-	table      Table
+	table      *Table
 	statements *identity.StatementSet
 }
 
 // NewSharedTable returns an empty table of generation 0.
 func NewSharedTable() *SharedTable {
-	return &SharedTable{table: New(0), statements: identity.NewStatementSet(nil)}
+	return &SharedTable{table: New(0, 1), statements: identity.NewStatementSet(nil)}
 }
 
 // StoreMembers stores those of members that supersede known records. It is fastest if they ascend by position.

@@ -1,39 +1,45 @@
 // Package membertable has the latest record of each member, with the indexes and digests by which two tables are compared.
 // It performs no I/O, and verifies no record.
+//
+// A table is an immutable memberbase.Base, whose records are decoded on demand, and an overlay of the records that were stored since.
+//
+// Invariants:
+//   - No result depends on which records are in the base, except that those have their StoredAt in whole seconds.
+//   - Every query returns the same *identity.Member for one record, so callers may compare addresses.
+//   - No change of a record takes time in proportion to the base, and neither does a Snapshot.
 package membertable
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
+	"github.com/fenwick-commons/fenwick/internal/core/pagedarray"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 )
 
-// Table has the latest record of each member. It performs no I/O, and is not safe for concurrent use.
+// Table has the latest record of each member. Its queries are safe for concurrent use while no method changes it or takes a snapshot.
 type Table struct {
 	// Generation includes every record.
 	Generation identity.Generation
-	entries    map[placement.Position]*Entry
-	positions  map[identity.PublicKey]placement.Position
-	// sharedKeys has the positions of each key that has several.
-	sharedKeys map[identity.PublicKey][]placement.Position
-	// Members has the record of each entry, ascending by position.
-	Members []*identity.Member
-	// buckets has the entries other than tombstones, ascending by version.
-	buckets [wire.BucketCount][]*Entry
-	Digests [wire.BucketCount]wire.Version
-	// tombstones and tombstoneByVersion index the same entries.
-	tombstones         tombstoneIndex
-	tombstoneByVersion map[wire.Version]*identity.Member
-	superseded         supersededIndex
+	records    snapshotEditor
+	overlay
+	// removedFromBase has the positions whose records in the base were removed. A lower record may have been stored there since.
+	removedFromBase map[placement.Position]bool
+	// baseContacts is by slot of the base. A zero LastHeardAt stands for adoptedAt, and a zero time in the base for adoptionTime.
+	baseContacts pagedarray.Editor[Contact]
+	adoptedAt    sched.Instant
+	adoptionTime time.Time
+
+	Digests        [wire.BucketCount]wire.Version
+	tombstones     tombstoneIndex
+	tombstoneCount int
+	superseded     supersededIndex
 	// FirstDepartureAt is the earliest StoredAt that a tombstone has had in this process, or zero.
 	FirstDepartureAt time.Time
 	Retirement       *RetirementState
@@ -44,13 +50,11 @@ type Table struct {
 	HasUnsavedRevokedRecords bool
 }
 
-// New returns an empty table of generation.
-func New(generation identity.Generation) Table {
-	return Table{
-		Generation: generation, Retirement: &RetirementState{},
-		entries: map[placement.Position]*Entry{}, positions: map[identity.PublicKey]placement.Position{},
-		sharedKeys: map[identity.PublicKey][]placement.Position{}, tombstoneByVersion: map[wire.Version]*identity.Member{},
-		RevokedRecords: map[placement.Position]*identity.Member{},
+// New returns an empty table of generation, for a network with ringCount rings.
+func New(generation identity.Generation, ringCount int) *Table {
+	return &Table{
+		Generation: generation, records: snapshotEditor{base: newInternedBase(memberbase.NewEmpty(ringCount), nil)}, overlay: newOverlay(),
+		removedFromBase: map[placement.Position]bool{}, Retirement: &RetirementState{}, RevokedRecords: map[placement.Position]*identity.Member{},
 	}
 }
 
@@ -59,54 +63,97 @@ type Entry struct {
 	Member *identity.Member
 	// Version is zero for a tombstone. The buckets leave tombstones out, so that an exchange does not grow with the network's age.
 	// A tombstone is sent in reply to any record that it supersedes.
-	Version wire.Version
+	Version  wire.Version
+	StoredAt time.Time
+	Contact
+}
+
+// Contact is what the node knows of a member from heartbeats.
+type Contact struct {
 	// LastHeardAt is when this node last had a heartbeat from the member, or learned this record.
 	LastHeardAt sched.Instant
 	// SealedSilence is from the seal of the previous process. It is zero once LastHeardAt has changed.
 	SealedSilence time.Duration
-	StoredAt      time.Time
 	// ProcessID is from the latest heartbeat, or zero.
 	ProcessID uint64
 }
 
-func searchVersion(bucket []*Entry, version wire.Version) (int, bool) {
-	return slices.BinarySearchFunc(bucket, version, func(known *Entry, version wire.Version) int { return cmp.Compare(known.Version, version) })
+// FindEntry returns a copy of the entry at position, or nil. SetContact changes an entry.
+func (t *Table) FindEntry(position placement.Position) *Entry {
+	if known := t.entries[position]; known != nil {
+		return new(*known)
+	}
+	found, exists := t.records.peek().findRow(position)
+	if !exists {
+		return nil
+	}
+	known := &Entry{Member: t.records.base.getMember(found.slot), StoredAt: t.getBaseStoredAt(found.slot), Contact: t.getBaseContact(found.slot)}
+	if known.Member.GetState() != identity.StateDeparted {
+		known.Version = wire.Version(t.GetBase().GetVersion(found.slot))
+	}
+	return known
 }
 
-// toggleVersion adds changed to its bucket and digest, or removes it if it is there.
-func (t *Table) toggleVersion(changed *Entry) {
-	if changed.Version == 0 {
-		return
+func (t *Table) getBaseStoredAt(slot int) time.Time {
+	if storedAtUnix := t.GetBase().GetStoredAtUnix(slot); storedAtUnix != 0 {
+		return time.Unix(storedAtUnix, 0)
 	}
-	bucket := changed.Version % wire.BucketCount
-	t.Digests[bucket] ^= changed.Version
-	entries := t.buckets[bucket]
-	if index := slices.Index(entries, changed); index >= 0 {
-		t.buckets[bucket] = slices.Delete(entries, index, index+1)
-	} else {
-		index, _ = searchVersion(entries, changed.Version)
-		t.buckets[bucket] = slices.Insert(entries, index, changed)
-	}
+	return t.adoptionTime
 }
 
-// FindEntry returns the entry at position, or nil.
-func (t *Table) FindEntry(position placement.Position) *Entry { return t.entries[position] }
+func (t *Table) getBaseContact(slot int) Contact {
+	contact := t.baseContacts.Get(slot)
+	if contact.LastHeardAt == 0 {
+		contact.LastHeardAt = t.adoptedAt
+	}
+	return contact
+}
+
+// SetContact replaces that of the entry at position, which must exist.
+func (t *Table) SetContact(position placement.Position, contact Contact) {
+	if known := t.entries[position]; known != nil {
+		known.Contact = contact
+	} else if slot, found := t.GetBase().GetIndex().FindSlot(position); found {
+		t.baseContacts.Set(slot, contact)
+	}
+}
 
 // FindMember returns the record at position, or nil.
 func (t *Table) FindMember(position placement.Position) *identity.Member {
 	if known := t.entries[position]; known != nil {
 		return known.Member
 	}
-	return nil
+	return t.records.peek().FindMember(position)
 }
 
-// FindVersion returns the record with version, or nil.
-func (t *Table) FindVersion(version wire.Version) *identity.Member {
-	bucket := t.buckets[version%wire.BucketCount]
-	if index, found := searchVersion(bucket, version); found {
-		return bucket[index].Member
+// TakeSnapshot returns the current records. It counts as a change for concurrent queries.
+func (t *Table) TakeSnapshot() Snapshot { return t.records.freeze() }
+
+// isInBase reports whether the table still has the record at slot of its base.
+func (t *Table) isInBase(slot int) bool { return t.records.replaced.Get(slot) == nil }
+
+// findBaseVersion returns the slot of the record of the base that has version and is still in the table, if there is one.
+func (t *Table) findBaseVersion(version wire.Version) (slot int, found bool) {
+	for slot := range t.GetBase().WalkVersionSlots(uint64(version)) {
+		if t.isInBase(slot) {
+			return slot, true
+		}
 	}
-	return t.tombstoneByVersion[version]
+	return 0, false
+}
+
+// FindVersion returns the record or the tombstone with version, or nil.
+func (t *Table) FindVersion(version wire.Version) *identity.Member {
+	if slot, found := t.findBaseVersion(version); found {
+		return t.records.base.getMember(slot)
+	}
+	return t.findVersion(version)
+}
+
+// HasVersion reports whether FindVersion has a result. It decodes nothing.
+func (t *Table) HasVersion(version wire.Version) bool {
+	_, found := t.findBaseVersion(version)
+	return found || t.findVersion(version) != nil
 }
 
 // StoreMember stores member if it is of the table's generation and supersedes the known record, and reports whether it did.
@@ -114,8 +161,8 @@ func (t *Table) StoreMember(member *identity.Member, now sched.Instant, wallTime
 	if !t.Generation.Includes(member.Incarnation) {
 		return false
 	}
-	position, stored := member.Position(), &Entry{Member: member, LastHeardAt: now}
-	if known := t.entries[position]; known != nil {
+	position, stored := member.Position(), &Entry{Member: member, Contact: Contact{LastHeardAt: now}}
+	if known := t.FindEntry(position); known != nil {
 		if member.State == identity.StateRevoked {
 			t.KeepRevokedRecord(known.Member)
 		} else if known.Member.State == identity.StateRevoked { // The network file is loaded before the saved table.
@@ -125,55 +172,73 @@ func (t *Table) StoreMember(member *identity.Member, now sched.Instant, wallTime
 			return false
 		}
 		stored.ProcessID = known.ProcessID
-		t.toggleVersion(known)
 		t.superseded.addEntry(known)
-		delete(t.tombstoneByVersion, ComputeTombstoneVersion(known.Member))
-		defer t.indexKey(known.Member.Certificate.PublicKey, position)
+		t.unindexEntry(known)
 	}
-	if member.GetState() != identity.StateDeparted {
+	if member.GetState() == identity.StateDeparted {
+		t.tombstones.setVersion(ComputeTombstoneVersion(member))
+		t.tombstoneCount++
+	} else {
 		stored.Version = ComputeRecordID(member)
-	} else {
-		t.tombstoneByVersion[ComputeTombstoneVersion(member)] = member
+		t.Digests[stored.Version%wire.BucketCount] ^= stored.Version
 	}
-	t.tombstones.setMember(member)
-	t.toggleVersion(stored)
-	t.entries[position] = stored
+	t.addEntry(stored)
+	t.records.setMember(position, member)
 	t.SetStoredAt(position, wallTime)
-	t.indexKey(member.Certificate.PublicKey, position)
-	if index, found := SearchMembers(t.Members, position); found {
-		t.Members[index] = member
-	} else {
-		t.Members = slices.Insert(t.Members, index, member)
-	}
 	t.unsaved = append(t.unsaved, member)
 	return true
 }
 
-// SetStoredAt sets the time at which the node stored the record at position, which must exist.
+// unindexEntry removes known, a result of FindEntry, from the digests and the overlay. The caller then replaces it in records.
+func (t *Table) unindexEntry(known *Entry) {
+	if t.Digests[known.Version%wire.BucketCount] ^= known.Version; known.Version == 0 {
+		t.tombstones.removePosition(ComputeTombstoneVersion(known.Member))
+		t.tombstoneCount--
+	}
+	t.removeEntry(known.Member.Position())
+}
+
+// RemoveMember removes the record at position, if there is one.
+func (t *Table) RemoveMember(position placement.Position) {
+	known := t.FindEntry(position)
+	if known == nil {
+		return
+	}
+	t.unindexEntry(known)
+	t.records.setMember(position, nil)
+	if _, isInBase := t.GetBase().GetIndex().FindSlot(position); isInBase {
+		t.removedFromBase[position] = true
+	}
+}
+
+// ListRemovedFromBase returns the positions for which RemoveMember must precede the records of TakeUnsaved, to restore the table from its base.
+func (t *Table) ListRemovedFromBase() []placement.Position {
+	return slices.SortedFunc(maps.Keys(t.removedFromBase), placement.Position.Compare)
+}
+
+// SetStoredAt sets the time of the record at position, which StoreMember has just stored.
 func (t *Table) SetStoredAt(position placement.Position, storedAt time.Time) {
 	known := t.entries[position]
-	known.StoredAt = storedAt
-	if known.Version == 0 && (t.FirstDepartureAt.IsZero() || storedAt.Before(t.FirstDepartureAt)) {
+	if known.StoredAt = storedAt; known.Version == 0 {
+		t.noteDepartureTime(storedAt)
+	}
+}
+
+func (t *Table) noteDepartureTime(storedAt time.Time) {
+	if t.FirstDepartureAt.IsZero() || storedAt.Before(t.FirstDepartureAt) {
 		t.FirstDepartureAt = storedAt
 	}
 }
 
-// BuildIndexRing returns the base of a first view. It includes the evicted members, so that their returns rebuild no position index.
-func (t *Table) BuildIndexRing(ringCount int) *placement.Ring {
-	holders := make([]placement.Holder, 0, len(t.Members))
-	for _, member := range t.Members {
-		if member.IsPresent() || len(member.Evictions) > 0 {
-			holders = append(holders, member.Certificate.ToHolder())
-		}
-	}
-	return placement.NewRings(ringCount, holders)
-}
-
-// TakeUnsaved returns every record, or those that were stored since the previous call.
+// TakeUnsaved returns every record that is not in the base, or those that were stored since the previous call.
 func (t *Table) TakeUnsaved(hasEveryMember bool) []SavedMember {
 	members := t.unsaved
 	if t.unsaved = nil; hasEveryMember {
-		members = t.Members
+		members = make([]*identity.Member, 0, len(t.entries))
+		for _, known := range t.entries {
+			members = append(members, known.Member)
+		}
+		slices.SortFunc(members, ComparePositions)
 	}
 	saved := make([]SavedMember, 0, len(members))
 	for _, member := range members {
@@ -187,8 +252,7 @@ func (t *Table) TakeUnsaved(hasEveryMember bool) []SavedMember {
 // IsKeyRevoked reports whether any position of publicKey is revoked. An authority that has lost part of its ledger may not know the others.
 // Those get no grant, and so are evicted.
 func (t *Table) IsKeyRevoked(publicKey identity.PublicKey) bool {
-	position, found := t.positions[publicKey]
-	return found && t.FindMember(position).State == identity.StateRevoked
+	return len(t.ListRevocations(publicKey)) > 0
 }
 
 // KeepRevokedRecord keeps member, which a revocation supersedes, unless a later such record is known.
@@ -220,15 +284,25 @@ func (t *Table) FindRevokedRecord(version wire.Version) *identity.Member {
 
 // ListAbsentSuccessors returns the members between the one at position and the next present one.
 func (t *Table) ListAbsentSuccessors(position placement.Position) (absent []*identity.Member) {
-	index, _ := SearchMembers(t.Members, position)
-	for offset := 1; offset < len(t.Members); offset++ {
-		member := t.Members[(index+offset)%len(t.Members)]
-		if member.IsPresent() {
+	for member := range t.records.peek().WalkSuccessors(position) {
+		if member.Position == position {
+			continue
+		} else if member.IsPresent() {
 			break
 		}
-		absent = append(absent, member)
+		absent = append(absent, t.FindMember(member.Position))
 	}
 	return absent
+}
+
+// ListEveryRevocation returns the revocations in ascending order of position. It decodes no other record.
+func (t *Table) ListEveryRevocation() (revocations []*identity.Member) {
+	for member := range t.records.peek().WalkSummaries(placement.Position{}) {
+		if member.State == identity.StateRevoked {
+			revocations = append(revocations, t.FindMember(member.Position))
+		}
+	}
+	return revocations
 }
 
 // SavedMember is the durable part of an Entry.
@@ -243,10 +317,9 @@ func GetTenure(member *identity.Member) voting.Tenure {
 	return voting.Tenure{Position: member.Position(), Incarnation: member.Incarnation}
 }
 
-// ComputeRecordID returns the version of a present member. It also tells an eviction from the record that it supersedes.
+// ComputeRecordID is memberbase.ComputeRecordID.
 func ComputeRecordID(member *identity.Member) wire.Version {
-	digest := sha256.Sum256(member.Signature[:])
-	return wire.Version(binary.BigEndian.Uint64(digest[:]) + uint64(min(len(member.Evictions), 1)) + uint64(member.GetHandOverStage()))
+	return wire.Version(memberbase.ComputeRecordID(member))
 }
 
 // ComparePositions orders members by position.

@@ -1,21 +1,16 @@
 package membertable
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"hash/crc32"
 	"iter"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
-// The version of a tombstone has the CRC-32 of its position, 16 further bits that depend on the position, and endBitCount bits that tell
-// the tombstones of one position apart. Evictions of one incarnation have the same version, whatever their votes.
 const (
-	endBitCount = 16
+	endBitCount = memberbase.EndBitCount
 	// A comparison divides the versions by their leading digits, of which MaxPrefixDepth belong to the position.
 	digitBitCount  = 4
 	DigitCount     = 1 << digitBitCount
@@ -24,20 +19,9 @@ const (
 	shardBitCount = 8
 )
 
-// computePositionPrefix returns the least version of a tombstone at position.
-func computePositionPrefix(position placement.Position) wire.Version {
-	digest := sha256.Sum256(position[:])
-	return wire.Version(crc32.ChecksumIEEE(position[:]))<<32 | wire.Version(binary.BigEndian.Uint16(digest[:]))<<endBitCount
-}
-
-// ComputeTombstoneVersion returns the version that member has as a tombstone.
+// ComputeTombstoneVersion is memberbase.ComputeTombstoneVersion.
 func ComputeTombstoneVersion(member *identity.Member) wire.Version {
-	const eraStride = 0x9e37 // Each era starts its incarnations at another value.
-	end := uint16(member.Incarnation+member.Incarnation/identity.EraLength*eraStride) << 1
-	if member.State == identity.StateDeparted {
-		end++
-	}
-	return computePositionPrefix(member.Position()) | wire.Version(end)
+	return wire.Version(memberbase.ComputeTombstoneVersion(member))
 }
 
 // GetChildPrefix returns prefix, which has depth digits, with a further one.
@@ -85,15 +69,6 @@ func (x *tombstoneIndex) removePosition(version wire.Version) int {
 func (x *tombstoneIndex) setVersion(version wire.Version) {
 	index, shard := x.removePosition(version), &x.shards[getShardIndex(version)]
 	*shard, x.digest = slices.Insert(*shard, index, version), x.digest^computeDigest(version)
-}
-
-// setMember makes member the latest record of its position.
-func (x *tombstoneIndex) setMember(member *identity.Member) {
-	if member.GetState() == identity.StateDeparted {
-		x.setVersion(ComputeTombstoneVersion(member))
-	} else {
-		x.removePosition(computePositionPrefix(member.Position()))
-	}
 }
 
 func (x *tombstoneIndex) hasVersion(version wire.Version) bool {

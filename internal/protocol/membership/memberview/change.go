@@ -1,8 +1,6 @@
 package memberview
 
 import (
-	"slices"
-
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -25,11 +23,12 @@ type nearbyDeparture struct {
 // Change is the step from one view to the next.
 type Change struct {
 	// These fields are a snapshot of the table. Previous is nil before the first view.
-	Previous                              *View
-	Self                                  *identity.Member
-	Present, Evicted, Revoked, Departures []*identity.Member
-	// Left has the members that have finished a leave.
-	Left       []*identity.Member
+	Previous *View
+	Self     *identity.Member
+	Table    membertable.Snapshot
+	// IsFounder is the same for all snapshots with one base.
+	IsFounder  func(placement.Position) bool
+	Departures []*identity.Member
 	Unanswered []placement.Position
 	Retirement *membertable.RetirementState
 
@@ -48,9 +47,12 @@ func (v *View) WithHolder(member *identity.Member) *placement.Ring {
 }
 
 func (c *Change) listNearbyDepartures() (nearby []nearbyDeparture) {
-	withLeavers := c.Next.Ring
+	if len(c.Departures) == 0 || !c.Self.IsPresent() {
+		return nil
+	}
+	withLeavers, neighborhood := c.Next.Ring, c.Next.PresentRing.FindNeighborhood(c.Self.Certificate.GetRingPositions(), neighborhoodSize)
 	for _, member := range c.Departures {
-		if !slices.Contains(c.Next.PresentRing.ListNeighbors(member.Certificate.GetRingPositions(), neighborhoodSize), c.Self.Position()) {
+		if !neighborhood.Contains(member.Certificate.GetRingPositions()) {
 			continue
 		}
 		departure := nearbyDeparture{Member: member, Keys: c.Next.WithHolder(member).FindResponsibility(member.Position())}
@@ -73,28 +75,28 @@ func (v *View) ListTrackedKeys() record.RangeSet {
 	return v.Retained
 }
 
-// BuildView returns the view of the snapshot. base is as in New.
-func (c *Change) BuildView(base *placement.Ring) *View {
-	view := deriveView(c.Self, c.Present, base, c.Previous)
-	if c.Previous != nil {
-		view.evictionIndex, view.leaveIndex = c.Previous.evictionIndex, c.Previous.leaveIndex
-	}
-	view.evictionIndex = view.evictionIndex.derive(c.Evicted, base.GetRingCount())
-	view.leaveIndex = view.leaveIndex.derive(c.Left, base.GetRingCount())
-	view.Evicted = c.Evicted
-	view.Unanswered, view.Retirement = c.Unanswered, c.Retirement
+// BuildView returns the view of the snapshot. It reads the whole base only if Previous has another.
+func (c *Change) BuildView() *View {
+	hasSameBase := c.Previous != nil && c.Table.HasSameBase(c.Previous.roster.table)
+	var previous roster
 	var revocations revocation.Index
-	if c.Previous != nil {
-		revocations = c.Previous.Revocations
+	if hasSameBase {
+		previous, revocations = c.Previous.roster, c.Previous.Revocations
+	} else {
+		previous = buildBaseRoster(c.Table, c.IsFounder)
 	}
-	view.Revocations = revocations.Derive(c.Revoked, c.Present, view.PresentRing)
+	view := deriveView(c.Self, previous.derive(c.Table, c.IsFounder), c.Previous)
+	view.Unanswered, view.Retirement = c.Unanswered, c.Retirement
+	view.Revocations = revocations.Derive(view.roster.pendingRevocations, c.Table, view.PresentRing, view.roster.census)
+	if hasSameBase && view.ActiveCount >= quorum.GroupSize && view.roster.activeEpoch == previous.activeEpoch {
+		view.panels = c.Previous.panels // Both views select their panels from the same members.
+	}
 	return view
 }
 
 // Compute does nearly all the work of a change, and needs no lock.
 func (c *Change) Compute() {
-	c.Next = c.BuildView(c.Previous.PresentRing)
-	c.Next.inheritPanels(c.Previous)
+	c.Next = c.BuildView()
 	c.Exits, c.NearbyDepartures = listGroupExits(c.Previous, c.Next), c.listNearbyDepartures()
 	c.Entries = compareGroups(c.Next, c.Previous, c.Next.ListTrackedKeys().Intersect(c.Next.changedRings)).holders // The ledger has no entrant elsewhere.
 }

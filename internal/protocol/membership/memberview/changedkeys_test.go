@@ -3,7 +3,6 @@ package memberview
 import (
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -15,7 +14,7 @@ import (
 // subtractResponsibilities returns, for each member, the part of keys for which it is responsible in a but not in b.
 func subtractResponsibilities(a, b *View, keys record.RangeSet) map[placement.Position]record.RangeSet {
 	differences := map[placement.Position]record.RangeSet{}
-	for _, member := range a.Members {
+	for _, member := range a.ListMembers() {
 		position := member.Position()
 		if difference := a.Ring.FindResponsibility(position).Subtract(b.Ring.FindResponsibility(position)).Intersect(keys); len(difference) > 0 {
 			differences[position] = difference
@@ -37,14 +36,15 @@ func TestChangeHasExactlyTheChangedKeys(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		members := fakemember.NewOnRings(2+random.IntN(80), ringCount)
-		previous := New(members[0], slices.Clone(members), placement.NewRings(ringCount, nil))
+		table := newTable(t, members)
+		previous := beginChange(nil, members[0], table).BuildView()
 		for step := range 2 { // The second step starts with limited reaches.
-			change := &Change{Previous: previous, Self: previous.Self, Present: slices.Clone(previous.Members)}
 			for range random.IntN(12) {
-				change = drawChange(previous, members, random.IntN(len(members)), random)
+				drawChange(table, members, random.IntN(len(members)), random)
 			}
+			change := beginChange(previous, members[0], table)
 			change.Compute()
-			next := New(change.Self, change.Present, placement.NewRings(ringCount, nil))
+			next := New(change.Self, listPresent(members), ringCount)
 			expected := subtractResponsibilities(previous, next, next.ListTrackedKeys().Add(previous.ListTrackedKeys()...))
 			if actual := indexKeysByPosition(change.Exits); !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("seed %d, step %d: the exits are %v, expected %v", seed, step, actual, expected)

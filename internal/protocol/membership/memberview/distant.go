@@ -53,21 +53,21 @@ func (v *View) ListDistant(cell record.Range, isCovered func(voting.Tenure) bool
 			radius = voting.ComputeSearchRadius(v.walkNearestActive(key), isCovered, UnlimitedRadius)
 		}
 		distant.IsTruncated = distant.IsTruncated || radius == maxRadius && !isLimited
-		isInRadius, isInLimit := v.newNearbyFilter(key, radius), v.newNearbyFilter(key, limit)
+		inRadius, inLimit := v.newNearbyFilter(key, radius), v.newNearbyFilter(key, limit)
 		isExcluded := func(member *identity.Member) bool {
-			return isLimited && !isInLimit(member.Certificate.GetRingPositions()) && !voting.MayStoreKeys(member, cell)
+			return isLimited && !inLimit.contains(member) && !voting.MayStoreKeys(member, cell)
 		}
 		for position := range v.PresentRing.WalkNearest(key) {
 			member := v.GetMember(position)
 			if !isExcluded(member) {
 				distant.Present = append(distant.Present, member)
 			}
-			if !isInRadius(member.Certificate.GetRingPositions()) {
+			if !inRadius.contains(member) {
 				break
 			}
 		}
-		if len(v.Evicted) > 0 {
-			evicted = append(evicted, slices.DeleteFunc(v.evictionIndex.appendNearest(nil, key, isInRadius), isExcluded)...)
+		if v.CountEvicted() > 0 {
+			evicted = append(evicted, slices.DeleteFunc(v.appendNearby(nil, v.roster.evicted, inRadius), isExcluded)...)
 		}
 	}
 	distant.Present = sortDistinct(distant.Present)

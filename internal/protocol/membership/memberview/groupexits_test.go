@@ -16,12 +16,12 @@ func TestGroupExitsAgreeWithAComparisonOfEveryCell(t *testing.T) {
 	for _, ringCount := range []int{1, 4} {
 		members := fakemember.NewOnRings(80, ringCount)
 		for range 100 {
-			previous, next := buildViewWithEvictions(nil, members, random.Float64(), random), buildViewWithEvictions(nil, members, random.Float64(), random)
+			previous, next := buildViewWithEvictions(members, random.Float64(), random), buildViewWithEvictions(members, random.Float64(), random)
 			actual, expected := listGroupExits(previous, next), compareGroups(previous, next, previous.Retained.Add(next.Retained...)).holders
 			slices.SortFunc(actual, byPosition)
 			slices.SortFunc(expected, byPosition)
 			if !reflect.DeepEqual(actual, expected) {
-				t.Fatalf("from %d to %d members on %d rings, the exits are %v, expected %v", len(previous.Members), len(next.Members), ringCount, actual, expected)
+				t.Fatalf("from %d to %d members on %d rings, the exits are %v, expected %v", previous.MemberCount, next.MemberCount, ringCount, actual, expected)
 			}
 		}
 	}

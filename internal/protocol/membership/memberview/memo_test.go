@@ -27,21 +27,24 @@ func TestInheritedPanelsMatchComputedPanels(t *testing.T) {
 	for index := range members {
 		members[index] = &identity.Member{Certificate: identity.Certificate{Position: placement.Position{byte(6 * index)}}, State: identity.StateActive}
 	}
-	subject, base := members[0].Position(), placement.NewRing(nil)
-	previous := New(members[0], members, base)
-	panelIndex := slices.Index(members, previous.ListPanel(subject)[0])
+	subject := members[0].Position()
 	for name, change := range map[string]func(*identity.Member){
 		"sequence": func(member *identity.Member) { member.Sequence++ },
 		"state":    func(member *identity.Member) { member.State = identity.StateLeaving },
 		"position": func(member *identity.Member) { member.Certificate.Position[1]++ },
 	} {
-		changed := slices.Clone(members)
-		changed[panelIndex] = new(*members[panelIndex])
-		change(changed[panelIndex])
-		inheriting := New(members[0], changed, base)
-		inheriting.inheritPanels(previous)
-		if !slices.Equal(inheriting.ListPanel(subject), New(members[0], changed, base).ListPanel(subject)) {
+		table := newTable(t, members)
+		previous := beginChange(nil, members[0], table).BuildView()
+		changed := *previous.ListPanel(subject)[0]
+		table.RemoveMember(changed.Position())
+		change(&changed)
+		replaceMember(table, changed)
+		inheriting := beginChange(previous, members[0], table).BuildView()
+		if !slices.Equal(inheriting.ListPanel(subject), New(members[0], inheriting.ListMembers(), 1).ListPanel(subject)) {
 			t.Errorf("after a change of a member's %s, the inherited panel differs from the computed one", name)
+		}
+		if isInherited := inheriting.panels == previous.panels; isInherited != (name == "sequence") {
+			t.Errorf("after a change of a member's %s, the view inherits the panels: %v", name, isInherited)
 		}
 	}
 }

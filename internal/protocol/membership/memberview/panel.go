@@ -3,6 +3,7 @@ package memberview
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -18,10 +19,11 @@ const MaxSurveyedCount = 200
 
 // ListOtherActive returns the active members other than the local node, ascending by position.
 func (v *View) ListOtherActive() []*identity.Member {
-	return slices.DeleteFunc(slices.Clone(v.Members), func(member *identity.Member) bool {
-		return member.State != identity.StateActive || member.Position() == v.Self.Position()
-	})
+	return v.GetMembers(listOthers(v.GetPanelRing().WalkSuccessors(placement.Position{}), v.Self.Position(), v.ActiveCount))
 }
+
+// GetPanelRing returns the ring of exactly the active members.
+func (v *View) GetPanelRing() *placement.Ring { return v.Ring.WithoutLimitedHolders() }
 
 // ListSurveyed returns every other member that serves on panels, or nil if those are more than MaxSurveyedCount.
 func (v *View) ListSurveyed() []*identity.Member {
@@ -37,41 +39,18 @@ func (v *View) ListSurveyed() []*identity.Member {
 // ListAffected returns each member whose panel has the local node once that is active, and the members that have left those panels
 // through its activation and laterActivations. The latter are included because concurrent newcomers each see the same member displaced.
 func (v *View) ListAffected(laterActivations []placement.Position) (affected []*identity.Member) {
-	self, others := v.Self.Position(), v.ListOtherActive()
-	positions := []placement.Position{self}
-	for _, member := range others {
-		positions = append(positions, member.Position())
-	}
-	ring, nearby := placement.NewRingOf(positions), findPanelPointRange(others, self)
+	self := v.Self.Position()
+	ring := v.GetPanelRing().WithHolder(self, v.Self.Certificate.RingPrefixes)
 	wasActive := func(position placement.Position) bool {
 		return position != self && !slices.Contains(laterActivations, position)
 	}
-	for _, subject := range v.Members {
-		if points := ComputePanelPoints(subject.Position()); !slices.ContainsFunc(points[:], nearby.Contains) {
-			continue
-		}
+	for _, subject := range v.GetMembers(v.roster.subjects.listSubjects(v.roster.table, ring, self)) {
 		if panel := SelectPanel(ring, subject.Position()); slices.Contains(panel, self) {
 			displaced := slices.DeleteFunc(selectPanel(ring, subject.Position(), 1, wasActive), func(position placement.Position) bool { return slices.Contains(panel, position) })
 			affected = AppendDistinct(AppendDistinct(affected, subject), v.GetMembers(displaced)...)
 		}
 	}
 	return affected
-}
-
-// findPanelPointRange returns a superset of the panel points that can select position among others, which are ascending.
-// A point skips at most its subject and the selections of the earlier points.
-func findPanelPointRange(others []*identity.Member, position placement.Position) record.RangeSet {
-	const neighborCount = quorum.PanelSize + 1
-	if len(others) <= 2*neighborCount {
-		return record.RangeSet{record.FullRange}
-	}
-	successor, _ := membertable.SearchMembers(others, position)
-	first := record.Key(others[(successor+len(others)-neighborCount)%len(others)].Position())
-	last := record.Key(others[(successor+neighborCount-1)%len(others)].Position())
-	if first.Compare(last) < 0 {
-		return record.RangeSet{{First: first, Last: last}}
-	}
-	return record.RangeSet{{Last: last}, {First: first, Last: record.FullRange.Last}}
 }
 
 // ListAffectingJoiners returns the joining members that would enter the local node's panel, or are near enough to displace it from another.
@@ -86,11 +65,14 @@ func (v *View) ListAffectingJoiners() (joiners []*identity.Member) {
 		return member.State == identity.StateActive
 	}
 	selectPanel(v.PresentRing, v.Self.Position(), 1, func(position placement.Position) bool { return addIfJoining(v.GetMember(position)) })
-	ownIndex, _ := membertable.SearchMembers(v.Members, v.Self.Position())
-	for _, step := range []int{1, len(v.Members) - 1} {
-		for index, activeCount := ownIndex, 0; activeCount <= quorum.PanelSize; {
-			if index = (index + step) % len(v.Members); addIfJoining(v.Members[index]) {
+	for _, side := range []iter.Seq[placement.Position]{v.PresentRing.WalkSuccessors(v.Self.Position()), v.PresentRing.WalkPredecessors(v.Self.Position())} {
+		activeCount := 0
+		for member := range v.walkRecords(side) {
+			if member.Position() != v.Self.Position() && addIfJoining(member) {
 				activeCount++
+			}
+			if activeCount > quorum.PanelSize {
+				break
 			}
 		}
 	}
@@ -107,13 +89,46 @@ func SelectPanelWithout(active *placement.Ring, subject placement.Position, excl
 	return selectPanel(active, subject, 1, func(position placement.Position) bool { return !slices.Contains(excluded, position) })
 }
 
+// SelectPanelWith returns the panel of subject among added, in any order, and the records of table for which isCandidate is true.
+func SelectPanelWith(table membertable.Snapshot, subject placement.Position, added []placement.Position, isCandidate func(identity.Summary) bool) (panel []placement.Position) {
+	isEligible := func(position placement.Position) bool {
+		return position != subject && !slices.Contains(panel, position)
+	}
+	for _, point := range ComputePanelPoints(subject) {
+		var nearest *placement.Position
+		addCandidate := func(position placement.Position) {
+			if (nearest == nil || placement.IsNearer(point, position, *nearest)) && isEligible(position) {
+				nearest = new(position)
+			}
+		}
+		for _, side := range []iter.Seq[identity.Summary]{table.WalkSuccessors(placement.Position(point)), table.WalkPredecessors(placement.Position(point))} {
+			for member := range side {
+				if isCandidate(member) && isEligible(member.Position) {
+					addCandidate(member.Position)
+					break
+				}
+			}
+		}
+		for _, position := range added {
+			addCandidate(position)
+		}
+		if nearest != nil {
+			panel = append(panel, *nearest)
+		}
+	}
+	return panel
+}
+
+// SelectPanelWithFormer returns the panel of subject if former, in any order, were still active.
+func (v *View) SelectPanelWithFormer(subject placement.Position, former []placement.Position) []placement.Position {
+	return SelectPanelWith(v.roster.table, subject, former, func(member identity.Summary) bool { return member.GetState() == identity.StateActive })
+}
+
 // ComputeActiveDigest covers the positions of the active members.
 func (v *View) ComputeActiveDigest() wire.Version {
 	hash := sha256.New()
-	for _, member := range v.Members {
-		if member.State == identity.StateActive {
-			hash.Write(member.Certificate.Position[:])
-		}
+	for position := range v.GetPanelRing().WalkSuccessors(placement.Position{}) {
+		hash.Write(position[:])
 	}
 	return wire.Version(binary.BigEndian.Uint64(hash.Sum(nil)))
 }
@@ -134,40 +149,16 @@ func (v *View) findPanel(subject placement.Position, rankCount int) []*identity.
 
 // findPanelPositions returns the positions of findPanel. The caller must not modify them.
 func (v *View) findPanelPositions(subject placement.Position, rankCount int) []placement.Position {
-	ring, isShort := v.Ring, v.ActiveCount < quorum.GroupSize
-	if isShort {
-		ring = v.PresentRing
-	}
 	selectPositions := func() []placement.Position {
-		return selectPanel(ring, subject, rankCount, func(position placement.Position) bool {
-			return isShort || v.GetMember(position).State == identity.StateActive
-		})
+		if v.ActiveCount < quorum.GroupSize {
+			return selectPanel(v.PresentRing, subject, rankCount, nil)
+		}
+		return selectPanel(v.GetPanelRing(), subject, rankCount, nil)
 	}
 	if rankCount > 1 {
 		return selectPositions()
 	}
 	return v.panels.getOrCompute(subject, selectPositions)
-}
-
-// inheritPanels shares the cached panels of previous, if both views select their panels from the same active members.
-func (v *View) inheritPanels(previous *View) {
-	if v.ActiveCount < quorum.GroupSize || v.ActiveCount != previous.ActiveCount {
-		return
-	}
-	remaining := previous.Members
-	for _, member := range v.Members {
-		if member.State != identity.StateActive {
-			continue
-		}
-		for remaining[0].State != identity.StateActive {
-			remaining = remaining[1:]
-		}
-		if remaining[0] != member && remaining[0].Position() != member.Position() {
-			return
-		}
-		remaining = remaining[1:]
-	}
-	v.panels = previous.panels
 }
 
 // IsOnPanel reports whether the local node is on the panel of subject.

@@ -41,7 +41,7 @@ func (v *View) addMarker(evicted []voting.Tenure) []voting.Tenure {
 
 // MayNeedCheckpoints reports whether a checkpoint can have anything to cover.
 func (v *View) MayNeedCheckpoints() bool {
-	return len(v.Evicted)+len(v.leaveIndex.members) > 0 || v.GetSnapshot().Floor != 0 || v.ActiveCount >= nearbyActiveCount
+	return v.CountEvicted()+v.roster.left.Len() > 0 || v.GetSnapshot().Floor != 0 || v.ActiveCount >= nearbyActiveCount
 }
 
 // ListMarkers returns the markers of the membership snapshot.

@@ -1,12 +1,14 @@
 // Package memberview derives the groups, panels and neighbors of a node from its member table. It performs no I/O.
+//
+// Invariants:
+//   - A view is a function of the table's records, whatever the earlier views and the table's base.
+//   - A view costs as much as the changed records and the node's neighborhood, except the first one of each base.
 package memberview
 
 import (
-	"cmp"
-	"encoding/binary"
+	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -33,9 +35,9 @@ type View struct {
 	// Responsibility is the keys whose close group contains the local node.
 	Responsibility record.RangeSet
 	// Retained is the keys that the local node must not prune: its responsibility if it were active.
-	Retained     record.RangeSet
-	ActiveCount  int
-	JoiningCount int
+	Retained record.RangeSet
+	// MemberCount counts the present members.
+	MemberCount, ActiveCount, JoiningCount int
 	// Unanswered has the first few members that have neither answered since a recovery of the network nor been declared lost.
 	// After those, it has identity.UnlistedPosition while the ledger of the recovery may have lacked members.
 	Unanswered []placement.Position
@@ -44,19 +46,14 @@ type View struct {
 	// Revocations has the pending revocations.
 	Revocations revocation.Index
 
-	Members []*identity.Member // ascending by position
-	// prefixes has the first bytes of the position of each of members. A search in it reads a few cache lines, and not one per step.
-	prefixes []uint64
-	// Evicted has the evicted members of the table that have not left, the returned ones that are not active, and the pending revocations.
-	Evicted []*identity.Member
-	// PresentRing has every member. The other rings of the view, and those of the next view, share its position index.
+	roster roster
+	// PresentRing has every member.
 	PresentRing *placement.Ring
 	// GetActiveRing returns the ring of the active members and the local node.
 	GetActiveRing func() *placement.Ring
 	// getNeighborhood returns the arcs of neighborhoodSize active members on each side of the local node.
-	getNeighborhood           func() placement.Neighborhood
-	evictionIndex, leaveIndex evictionIndex
-	Retirement                *membertable.RetirementState
+	getNeighborhood func() placement.Neighborhood
+	Retirement      *membertable.RetirementState
 	// changedRings has the keys of the rings on which the groups of Retained may differ from those in the previous view.
 	changedRings record.RangeSet
 	// cells has the results of MatchGroup. A comparison checks the group of its cell for every request and reply.
@@ -73,36 +70,21 @@ type matchedCell struct {
 	isWholeRange bool
 }
 
-// spareHolders is the temporary slice of New, which would be most of the garbage of a view. A sync.Pool would keep one per core.
-var spareHolders atomic.Pointer[[]placement.Holder]
-
-// New returns the view of members, which are present and ascending. base is any ring of the network, preferably a recent PresentRing.
-func New(self *identity.Member, members []*identity.Member, base *placement.Ring) *View {
-	return deriveView(self, members, base, nil)
+// New returns the view of members, which are present and ascending, in a network with ringCount rings. It counts none as a founder.
+func New(self *identity.Member, members []*identity.Member, ringCount int) *View {
+	change := Change{Self: self, Table: membertable.NewSnapshot(ringCount, members), IsFounder: func(placement.Position) bool { return false }, Retirement: &membertable.RetirementState{}}
+	return change.BuildView()
 }
 
-// deriveView is New, and takes what has not changed from previous, which may be nil.
-func deriveView(self *identity.Member, members []*identity.Member, base *placement.Ring, previous *View) *View {
-	view := &View{Self: self, Members: members, Retirement: &membertable.RetirementState{}, panels: new(memo[placement.Position, []placement.Position])}
-	// One pass reads each record, because the records are scattered in memory.
-	buffer := cmp.Or(spareHolders.Swap(nil), new([]placement.Holder))
-	defer spareHolders.Store(buffer)
-	*buffer = slices.Grow((*buffer)[:0], len(members))
-	holders := (*buffer)[:len(members)]
-	var inactive []int
-	view.prefixes = make([]uint64, len(members))
-	for index, member := range members {
-		holders[index], view.prefixes[index] = member.Certificate.ToHolder(), binary.BigEndian.Uint64(member.Certificate.Position[:])
-		if member.State != identity.StateActive {
-			inactive = append(inactive, index)
-		}
-		if member.State == identity.StateJoining {
-			view.JoiningCount++
-		}
+// deriveView returns the view of members, and takes what has not changed from previous, which may be nil.
+func deriveView(self *identity.Member, members roster, previous *View) *View {
+	ring := members.present
+	view := &View{
+		Self: self, roster: members, Ring: ring, PresentRing: ring.WithRoles(placement.RoleLimited, placement.RoleWaiting, placement.RoleLeaving),
+		ActiveCount: ring.CountRole(placement.RoleUnlimited), JoiningCount: ring.CountRole(placement.RoleLimited) + ring.CountRole(placement.RoleWaiting),
+		panels: new(memo[placement.Position, []placement.Position]),
 	}
-	view.ActiveCount, view.PresentRing = len(members)-len(inactive), base.Derive(holders)
-	view.Ring = view.PresentRing.Derive(limitHolders(holders, members, inactive))
-	view.GetFutureRing = sync.OnceValue(view.buildFutureRing)
+	view.MemberCount, view.GetFutureRing = view.PresentRing.Len(), sync.OnceValue(view.buildFutureRing)
 	view.GetActiveRing = sync.OnceValue(func() *placement.Ring {
 		active := view.Ring.WithoutLimitedHolders()
 		if self.IsPresent() {
@@ -130,42 +112,11 @@ func deriveView(self *identity.Member, members []*identity.Member, base *placeme
 	return view
 }
 
-// ToHolder returns false if member, which is present, is eligible for no key.
-func ToHolder(member *identity.Member) (placement.Holder, bool) {
-	holder := member.Certificate.ToHolder()
-	if member.State == identity.StateActive {
-		return holder, true
-	}
-	// A peer can re-encode an absent reach as an empty list without breaking the signature, so the length decides, not nil.
-	holder.Reach = member.Reach
-	return holder, len(member.Reach) > 0
-}
-
-// limitHolders gives the holders at the ascending indexes of inactive the reach of their members, and removes those without one.
-func limitHolders(holders []placement.Holder, members []*identity.Member, inactive []int) []placement.Holder {
-	limited, start := holders[:0], 0
-	for _, index := range inactive {
-		limited, start = append(limited, holders[start:index]...), index+1
-		if holder, isHolder := ToHolder(members[index]); isHolder {
-			limited = append(limited, holder)
-		}
-	}
-	return append(limited, holders[start:]...)
-}
-
 func (v *View) buildFutureRing() *placement.Ring {
 	if v.JoiningCount == 0 {
 		return v.Ring
-	} else if v.ActiveCount+v.JoiningCount == len(v.Members) {
-		return v.PresentRing
 	}
-	holders := make([]placement.Holder, 0, len(v.Members))
-	for _, member := range v.Members {
-		if member.State != identity.StateLeaving {
-			holders = append(holders, member.Certificate.ToHolder())
-		}
-	}
-	return v.PresentRing.Derive(holders)
+	return v.Ring.WithRoles(placement.RoleLimited, placement.RoleWaiting)
 }
 
 // Accepts reports whether the local node takes new copies of keys. A node that has departed prunes nothing, so it takes none.
@@ -173,13 +124,65 @@ func (v *View) Accepts(keys record.Range) bool { return v.Self.IsPresent() && v.
 
 // GetMember returns the present member at position, or nil.
 func (v *View) GetMember(position placement.Position) *identity.Member {
-	prefix := binary.BigEndian.Uint64(position[:])
-	for index, _ := slices.BinarySearch(v.prefixes, prefix); index < len(v.prefixes) && v.prefixes[index] == prefix; index++ {
-		if v.Members[index].Certificate.Position == position {
-			return v.Members[index]
-		}
+	if member := v.roster.table.FindMember(position); member != nil && member.IsPresent() {
+		return member
 	}
 	return nil
+}
+
+// GetMemberAt returns the element of ListMembers at index, without decoding the others.
+func (v *View) GetMemberAt(index int) *identity.Member {
+	return v.GetMember(v.PresentRing.GetHolder(index))
+}
+
+// WalkMembers yields every present member once, in ascending order of position from start on, and around.
+func (v *View) WalkMembers(start placement.Position) iter.Seq[*identity.Member] {
+	return v.walkRecords(v.PresentRing.WalkSuccessors(start))
+}
+
+// WalkSummaries yields those of ListMembers. It decodes no record.
+func (v *View) WalkSummaries() iter.Seq[identity.Summary] {
+	return func(yield func(identity.Summary) bool) {
+		for member := range v.roster.table.WalkSummaries(placement.Position{}) {
+			if member.IsPresent() && !yield(member) {
+				return
+			}
+		}
+	}
+}
+
+// WalkMembersBackward yields the present members in descending order of position.
+func (v *View) WalkMembersBackward() iter.Seq[*identity.Member] {
+	return v.walkRecords(v.PresentRing.WalkPredecessors(placement.Position{}))
+}
+
+func (v *View) walkRecords(positions iter.Seq[placement.Position]) iter.Seq[*identity.Member] {
+	return func(yield func(*identity.Member) bool) {
+		for position := range positions {
+			if !yield(v.roster.table.FindMember(position)) {
+				return
+			}
+		}
+	}
+}
+
+// ListMembers returns the present members in ascending order of position. It takes a microsecond and 700 bytes for each,
+// so it is only for a small network or a rare event.
+func (v *View) ListMembers() []*identity.Member {
+	return slices.Collect(v.WalkMembers(placement.Position{}))
+}
+
+// ListEvicted is ListMembers for the evicted members that have not left, the returned ones that are not active, and the pending revocations.
+func (v *View) ListEvicted() []*identity.Member {
+	return slices.Collect(v.walkRecords(v.roster.evicted.WalkSuccessors(placement.Position{})))
+}
+
+// CountEvicted returns the length of ListEvicted.
+func (v *View) CountEvicted() int { return v.roster.evicted.Len() }
+
+// GetEvictedAt returns the element of ListEvicted at index, without decoding the others.
+func (v *View) GetEvictedAt(index int) *identity.Member {
+	return v.roster.table.FindMember(v.roster.evicted.GetHolder(index))
 }
 
 // GetMembers returns the present members among positions, in the same order.
@@ -246,40 +249,28 @@ func (v *View) ListNearbyEvictions(keys record.Range) (nearby voting.NearbyEvict
 // ListDepartedTenures is the Evicted of ListNearbyEvictions with the finished leaves and without the marker, but reaches margin active members further.
 func (v *View) ListDepartedTenures(keys record.Range, margin int) []voting.Tenure {
 	activeCount := nearbyActiveCount + margin
-	return listDepartedTenures(append(v.listEvictedNear(keys, activeCount), v.listIndexedNear(v.leaveIndex, keys, activeCount)...))
-}
-
-// newNearbyFilter returns a function that reports whether a member is on the ring of key, behind fewer than maxActiveCount active members.
-func (v *View) newNearbyFilter(key record.Key, maxActiveCount int) func(placement.RingPositions) bool {
-	var bound placement.RingPositions
-	activeCount := 0
-	for position := range v.GetActiveRing().WalkNearest(key) {
-		if activeCount++; activeCount == maxActiveCount {
-			bound = v.GetMember(position).Certificate.GetRingPositions()
-			break
-		}
-	}
-	return func(positions placement.RingPositions) bool {
-		if activeCount == maxActiveCount {
-			return positions.IsNearer(key, bound)
-		}
-		_, isOnRing := positions.GetPosition(placement.FindRingIndex(key, v.Ring.GetRingCount()))
-		return isOnRing
-	}
+	return listDepartedTenures(append(v.listEvictedNear(keys, activeCount), v.listHoldersNear(v.roster.left, keys, activeCount)...))
 }
 
 // ListNeighbors returns the count present members on each side of position, in the order of identities.
-func (v *View) ListNeighbors(position placement.Position, count int) []*identity.Member {
-	successor, found := membertable.SearchMembers(v.Members, position)
-	predecessor := successor - 1 + count*len(v.Members)
-	if found {
-		successor++
+func (v *View) ListNeighbors(position placement.Position, count int) (neighbors []*identity.Member) {
+	successors, predecessors := listOthers(v.PresentRing.WalkSuccessors(position), position, count), listOthers(v.PresentRing.WalkPredecessors(position), position, count)
+	for index := range successors {
+		neighbors = AppendDistinct(neighbors, v.GetMember(successors[index]), v.GetMember(predecessors[index]))
 	}
-	var neighbors []*identity.Member
-	for offset := range min(count, len(v.Members)) {
-		neighbors = AppendDistinct(neighbors, v.Members[(successor+offset)%len(v.Members)], v.Members[(predecessor-offset)%len(v.Members)])
+	return neighbors
+}
+
+// listOthers returns the first count of positions that differ from excluded.
+func listOthers(positions iter.Seq[placement.Position], excluded placement.Position, count int) (others []placement.Position) {
+	for position := range positions {
+		if len(others) == count {
+			break
+		} else if position != excluded {
+			others = append(others, position)
+		}
 	}
-	return slices.DeleteFunc(neighbors, func(member *identity.Member) bool { return member.Position() == position })
+	return others
 }
 
 // ListRingNeighbors returns the count present members on each side of member, on each of its rings.

@@ -1,25 +1,67 @@
 package memberview
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
 
 const wideMemberCount = 40_000
 
-// BenchmarkWideView builds a view of 32 rings at a start, after a newcomer's first record, and after any other change.
+// BenchmarkWideView builds a view of 32 rings at a start and after each kind of change, among 2,400 earlier newcomers and 4,000 evictions.
 func BenchmarkWideView(b *testing.B) {
-	members, empty := fakemember.NewOnRings(wideMemberCount, 32), placement.NewRings(32, nil)
-	for name, base := range map[string]*placement.Ring{
-		"start": empty, "newcomer": New(members[1], members[1:], empty).PresentRing, "change": New(members[1], members, empty).PresentRing,
-	} {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				New(members[1], members, base).IsInNeighborhood(members[0])
+	for _, memberCount := range []int{4000, 10_000, wideMemberCount} {
+		members := fakemember.NewOnRings(memberCount*106/100, 32)
+		var founders, newcomers []*identity.Member
+		for index, member := range members {
+			member.State, member.Reach = identity.StateActive, nil
+			if index%106 < 100 {
+				founders = append(founders, member)
+			} else {
+				newcomers = append(newcomers, member)
 			}
-		})
+		}
+		self, table := founders[0], newTable(b, founders)
+		for _, member := range newcomers[1:] {
+			table.StoreMember(member, 0, time.Time{})
+		}
+		for index := 5; index < len(founders); index += 10 {
+			table.StoreMember(fakemember.ForgeEviction(*founders[index]), 0, time.Time{})
+		}
+		view := beginChange(nil, self, table).BuildView()
+		buildAfter := func(member *identity.Member) func() {
+			previous := beginChange(view, self, table).BuildView()
+			table.StoreMember(member, 0, time.Time{})
+			change := beginChange(previous, self, table)
+			if !member.IsPresent() {
+				change.Departures = []*identity.Member{member}
+			}
+			return func() { change.Compute(); change.Next.IsInNeighborhood(member) }
+		}
+		for _, operation := range []struct {
+			name string
+			run  func()
+		}{
+			{"start", func() { beginChange(nil, self, table).BuildView() }},
+			{"newcomer", buildAfter(newcomers[0])},
+			{"eviction", buildAfter(fakemember.ForgeEviction(*founders[1001]))},
+			{"affected", func() { view.ListAffected(nil) }},
+			{"former panel", func() { view.SelectPanelWithFormer(self.Position(), []placement.Position{founders[5].Position()}) }},
+			{"group", func() { view.GetMembers(view.Ring.FindGroup(record.Key(members[rand.IntN(len(members))].Position()))) }},
+			{"list", func() { view.ListMembers() }},
+		} {
+			b.Run(fmt.Sprintf("%d/%s", memberCount, operation.name), func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					operation.run()
+				}
+			})
+		}
 	}
 }

@@ -73,9 +73,9 @@ func (r *HandOver) hasRevokedKey(member *identity.Member) bool {
 // A wrong view only delays the hand-over, because each receiver refuses the keys that are not its own.
 func (r *HandOver) BuildHandOverView(previous *memberview.View) *memberview.View {
 	own := r.node.GetView()
-	contactLists := [][]*identity.Member{r.client.Bootstrap, own.Members, own.Evicted}
+	contactLists := [][]*identity.Member{r.client.Bootstrap, own.ListMembers(), own.ListEvicted()}
 	if previous != nil {
-		contactLists = append(contactLists, previous.Members)
+		contactLists = append(contactLists, previous.ListMembers())
 	}
 	for _, contact := range []*identity.Member{r.handOverContact.Load(), r.forwardedContact.Load()} {
 		if contact != nil {
@@ -107,7 +107,7 @@ func (r *HandOver) BuildHandOverView(previous *memberview.View) *memberview.View
 		return nil
 	}
 	r.notifyRevokedPeers(members[sourceIndex])
-	return memberview.New(own.Self, members, own.PresentRing)
+	return memberview.New(own.Self, members, own.Ring.GetRingCount())
 }
 
 // notifyRevokedPeers sends contact, and their revocations, to the revoked members that are connected to this node.

@@ -34,10 +34,9 @@ type archiveHeader struct {
 	Slots [archiveFileCapacity]struct{ PositionHash, EndOffset, Checksum uint32 }
 }
 
-// LoadArchive returns the intact tombstones of the archive files, ascending by position, and the files that it could read.
+// LoadArchive returns the intact tombstones of the archive files among names, ascending by position, and the files that it could read.
 // Peers supply the other tombstones again.
-func LoadArchive(fileSystem vfs.FS, account *quota.Account) (tombstones []membertable.SavedMember, files []*File, _ error) {
-	names, err := fileSystem.List(Directory)
+func LoadArchive(fileSystem vfs.FS, account *quota.Account, names []string) (tombstones []membertable.SavedMember, files []*File, err error) {
 	for _, name := range names {
 		if !strings.HasPrefix(name, archivePrefix) {
 			continue

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -78,7 +79,8 @@ const (
 	// Version 3 has Ledger in place of Established, Unsettled, AbsentHolders and the keys 10 to 13, and adds the later fields.
 	// Version 4 adds the fields from IsProvisional on. It may have member records with an address sequence, and those that a founder has signed at incarnation 0.
 	// Version 5 adds the fields after RevokedRecords.
-	stateFormatVersion = 5
+	// Version 6 adds Base and RemovedFromBase.
+	stateFormatVersion = 6
 	// storeGenerationVersion is the first whose ledger has the generation of the store.
 	storeGenerationVersion = 4
 )
@@ -127,6 +129,9 @@ type State struct {
 	CopiedActivations []placement.Position `cbor:"59,keyasint,omitempty"`
 	// Counter is the lease.Reply.SavedCounter of the node, and optional in the same way.
 	Counter uint64 `cbor:"62,keyasint,omitempty"`
+	// Base, unless nil, names the records that the table has before RemovedFromBase and then Members apply. Only the table file has both.
+	Base            *memberbase.Hash     `cbor:"70,keyasint,omitempty"`
+	RemovedFromBase []placement.Position `cbor:"71,keyasint,omitempty"`
 }
 
 type version2Grantee struct {
