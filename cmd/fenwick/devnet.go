@@ -40,7 +40,7 @@ func newDevnetCommand() *cobra.Command {
 		})
 	}
 	command.AddCommand(
-		flags.newUpCommand(), flags.newCreateCommand(), flags.newStartCommand(), flags.newAddCommand(), flags.newStatusCommand(),
+		flags.newUpCommand(), flags.newCreateCommand(), flags.newPrepareCommand(), flags.newStartCommand(), flags.newAddCommand(), flags.newStatusCommand(),
 		flags.newRestartCommand(), flags.newLeaveCommand(), flags.newPartitionCommand(), flags.newInviteCommand(),
 		newSignalCommand("kill", "Send SIGKILL to nodes", (*devnet.Cluster).Kill),
 		newSignalCommand("pause", "Send SIGSTOP to nodes", (*devnet.Cluster).Pause),
@@ -117,30 +117,50 @@ func (f *devnetFlags) newCreateCommand() *cobra.Command {
 	var options devnet.Options
 	var distribution devnet.Distribution
 	command := &cobra.Command{Use: "create --hosts HOST,...", Short: "Write the directory of a cluster that spans several machines", Args: cobra.NoArgs,
-		Long: "Write the directory of a cluster that spans several machines, and start nothing.\nCopy the directory to each host, and run \"fenwick devnet start --host HOST\" there."}
+		Long: "Write the directory of a cluster that spans several machines, and start nothing.\nCopy the directory to each host, with or without authority/, and run \"fenwick devnet start --host HOST\" there."}
 	addClusterOptionFlags(command, &options)
 	command.Flags().StringSliceVar(&distribution.Hosts, "hosts", nil, "DNS names or IPv4 addresses, to which nodes are assigned round-robin")
 	command.Flags().IntVar(&distribution.SpareCount, "spares", 0, "further nodes to admit, for \"devnet add\" to start")
-	command.Flags().IntVar(&distribution.BasePort, "base-port", devnet.DefaultBasePort, "first TCP port; each node takes the next three, all below 16384")
+	command.Flags().IntVar(&distribution.BasePort, "base-port", devnet.DefaultBasePort, "first TCP port of each host; each of its nodes takes the next three")
+	command.Flags().BoolVar(&distribution.IsDerived, "derive", false, fmt.Sprintf("let each host write its own nodes' directories, as it does above %d nodes", devnet.MaxListedNodeCount))
 	command.RunE = func(*cobra.Command, []string) error {
 		options.Directory = f.directory
-		_, err := devnet.Create(command.Context(), options, distribution)
+		cluster, err := devnet.Create(command.Context(), options, distribution)
+		if err == nil {
+			printWarnings(command, cluster.ListWarnings())
+		}
 		return err
 	}
 	return command
 }
 
-func (f *devnetFlags) newStartCommand() *cobra.Command {
+const hostUsage = `this machine's name in "devnet create --hosts"`
+
+func (f *devnetFlags) newPrepareCommand() *cobra.Command {
 	var host string
+	command := f.newCommand("prepare --host HOST", "Write the files of this host's nodes, as the first start would", func(_ context.Context, _ *cobra.Command, cluster *devnet.Cluster, _ []string) error {
+		return cluster.Prepare(host)
+	})
+	command.Flags().StringVar(&host, "host", "", hostUsage)
+	return command
+}
+
+func (f *devnetFlags) newStartCommand() *cobra.Command {
+	var options devnet.StartOptions
 	var shouldWait bool
-	command := f.newCommand("start", "Start every stopped node of this host", func(ctx context.Context, _ *cobra.Command, cluster *devnet.Cluster, _ []string) error {
-		nodes, err := cluster.Start(ctx, host)
+	command := f.newCommand("start", "Start every stopped node of this host that has not left", func(ctx context.Context, _ *cobra.Command, cluster *devnet.Cluster, _ []string) error {
+		nodes, err := cluster.Start(ctx, options)
 		if err != nil || !shouldWait {
 			return err
 		}
 		return cluster.WaitUntilVoting(ctx, nodes)
 	})
-	command.Flags().StringVar(&host, "host", "", "this machine's name in \"devnet create --hosts\"")
+	command.Flags().StringVar(&options.Host, "host", "", hostUsage)
+	command.Flags().Func("spread", "`duration` over which to space the starts (default: by the size of the network)", func(text string) error {
+		spread, err := time.ParseDuration(text)
+		options.Spread = &spread
+		return err
+	})
 	command.Flags().BoolVar(&shouldWait, "wait", false, "wait until the nodes vote")
 	return command
 }

@@ -13,6 +13,9 @@ import (
 // swapAttemptCount is the number of swaps that SpreadPrefixes tries for each founder on each ring.
 const swapAttemptCount = 32
 
+// maxSwapAttemptCount bounds the attempts on one ring. Among more founders few pairs meet on two rings, and 32 for each of 40,000 took 100 s.
+const maxSwapAttemptCount = 4000 * swapAttemptCount
+
 // maxRedrawnCount bounds the founders in all further attempts for one ring.
 const maxRedrawnCount = 256
 
@@ -112,7 +115,7 @@ func (o *founderOrder) drawCandidate(random *rand.Rand) {
 	if o.hasDomains {
 		o.interleaveDomains()
 	}
-	for attempt := range swapAttemptCount * count {
+	for attempt := range min(swapAttemptCount*count, max(maxSwapAttemptCount, count)) {
 		o.trySwap(attempt%count, random.IntN(count))
 	}
 }

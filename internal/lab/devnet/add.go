@@ -57,7 +57,7 @@ func (c *Cluster) Add(ctx context.Context, options AddOptions) (nodes []Node, er
 		if err := c.writeManifest(state); err != nil {
 			return err
 		}
-		err = c.spawnNodes(state, entries)
+		err = c.spawnNodes(ctx, state, entries, 0)
 		nodes = c.describeNodes(state, entries)
 		return err
 	}); err != nil {
@@ -90,9 +90,10 @@ func (c *Cluster) createNodes(ctx context.Context, state *manifest, count int, o
 	contacts := running[:min(len(running), bootstrapPeerCount)]
 	drafts := make([]draft, count)
 	for index := range drafts {
-		if drafts[index], err = state.appendEntry(state.LocalHost, nodeOptions); err != nil {
+		if drafts[index], err = state.newDraft(len(state.Entries), state.LocalHost, identity.GenerateKey(), nodeOptions, &state.Ports); err != nil {
 			return nil, err
 		}
+		state.Entries = append(state.Entries, drafts[index].entry)
 		drafts[index].uploadAllowanceBytes = options.Grant.UploadAllowanceBytes
 		drafts[index].Domain = cmp.Or(options.Grant.Domain, drafts[index].Domain)
 		if len(options.Positions) > 0 {
@@ -105,7 +106,10 @@ func (c *Cluster) createNodes(ctx context.Context, state *manifest, count int, o
 			drafts[index].Bootstrap = append(drafts[index].Bootstrap, p2p.FormatPeer(transport.Peer{PublicKey: contact.PublicKey, Addresses: []string{contact.PeerAddress}})...)
 		}
 	}
-	return state.Entries[len(state.Entries)-count:], c.admitNodes(ctx, state, drafts, fetchMembers(ctx, contacts))
+	if err := c.admitNodes(ctx, drafts, fetchMembers(ctx, contacts)); err != nil {
+		return nil, err
+	}
+	return state.Entries[len(state.Entries)-count:], c.writeNodes(state, drafts)
 }
 
 // fetchMembers returns the member table of the first of nodes that answers in time, or nil. It only improves balance.

@@ -11,10 +11,10 @@ import (
 const (
 	portsPerNode = 3
 	// Local clusters take ports from firstLocalPort up to the start of Linux's ephemeral range, the lowest in common use.
-	// Distributed clusters take ports below firstLocalPort.
+	// Distributed clusters take ports below firstLocalPort, unless their base port is higher.
 	firstLocalPort     = 16384
 	firstEphemeralPort = 32768
-	// DefaultBasePort is the first port of a distributed cluster.
+	// DefaultBasePort is the first port on each host of a distributed cluster.
 	DefaultBasePort = 10000
 )
 
@@ -37,11 +37,11 @@ func chooseLocalAddresses(nodeCount int) (host string, ports portRange) {
 	return "127.0.0.1", ports
 }
 
-// allocatePort returns the next port. In a local cluster it skips ports on which another program listens.
-func (m *manifest) allocatePort() (int, error) {
-	for m.Ports.Next < m.Ports.End {
-		port := m.Ports.Next
-		m.Ports.Next++
+// allocatePort takes the next port from ports. In a local cluster it skips ports on which another program listens.
+func (m *manifest) allocatePort(ports *portRange) (int, error) {
+	for ports.Next < ports.End {
+		port := ports.Next
+		ports.Next++
 		if m.IsDistributed {
 			return port, nil
 		}
@@ -49,21 +49,19 @@ func (m *manifest) allocatePort() (int, error) {
 			return port, listener.Close()
 		}
 	}
-	return 0, fmt.Errorf("%w: TCP ports: none is left below %d, and each node needs %d", ErrMachineLimit, m.Ports.End, portsPerNode)
+	return 0, fmt.Errorf("%w: TCP ports: none is left below %d, and each node of a host needs %d", ErrMachineLimit, ports.End, portsPerNode)
 }
 
-func (m *manifest) getListenHost() string {
-	if m.IsDistributed {
-		return "0.0.0.0"
+// selectListenHost returns the node's host if that is a loopback address, of which one machine may have several, and otherwise fallback.
+func selectListenHost(node *entry, fallback string) string {
+	if address, err := netip.ParseAddr(node.Host); err == nil && address.IsLoopback() {
+		return node.Host
 	}
-	return m.LocalHost
+	return fallback
 }
 
-func (m *manifest) formatProfilerAddress(node *entry) string {
-	if m.IsDistributed {
-		return joinHostPort("127.0.0.1", node.ProfilerPort)
-	}
-	return joinHostPort(node.Host, node.ProfilerPort)
+func formatProfilerAddress(node *entry) string {
+	return joinHostPort(selectListenHost(node, "127.0.0.1"), node.ProfilerPort)
 }
 
 // formatMultiaddress takes an IPv4 address or a DNS name as host.

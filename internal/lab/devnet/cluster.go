@@ -4,6 +4,7 @@
 //
 //	devnet.json      the manifest
 //	network.json     the network file
+//	spares.json      the certificates of the spare nodes, if the hosts derive their nodes
 //	authority/       the authority directory
 //	partition.json   the cut links
 //	NAME/            a node's data directory
@@ -32,9 +33,12 @@ const (
 	manifestFile       = "devnet.json"
 	lockFile           = "devnet.lock"
 	partitionFile      = "partition.json"
+	sparesFile         = "spares.json"
 	authorityDirectory = "authority"
 
+	// A manifest with IsDerived has derivedFormatVersion, which earlier releases refuse.
 	manifestFormatVersion = 1
+	derivedFormatVersion  = 2
 )
 
 // Cluster is a handle on a cluster's directory. It is safe for concurrent use.
@@ -93,6 +97,10 @@ type manifest struct {
 	Version int `json:"version"`
 	// IsDistributed is true for a cluster made by Create, whose nodes listen on all interfaces.
 	IsDistributed bool `json:"is_distributed,omitempty"`
+	// Roster is nil unless IsDistributed, and in the directories of earlier releases.
+	Roster *Roster `json:"roster,omitempty"`
+	// IsDerived is true if Entries has only the nodes of LocalHost, which that host derives from Roster.
+	IsDerived bool `json:"is_derived,omitempty"`
 	// HostFounderCount is the mean number of founders on a host.
 	HostFounderCount int `json:"host_founder_count,omitempty"`
 	// LocalHost is the host whose nodes this copy of the directory controls.
@@ -156,8 +164,8 @@ func (c *Cluster) readManifest() (*manifest, error) {
 		return nil, fmt.Errorf("%s holds no devnet; create one with \"fenwick devnet up\": %w", c.directory, err)
 	case err != nil:
 		return nil, err
-	case state.Version != manifestFormatVersion:
-		return nil, fmt.Errorf("%s has format version %d, this build supports %d", c.getPath(manifestFile), state.Version, manifestFormatVersion)
+	case state.Version < manifestFormatVersion || state.Version > derivedFormatVersion:
+		return nil, fmt.Errorf("%s has format version %d, this build supports up to %d", c.getPath(manifestFile), state.Version, derivedFormatVersion)
 	}
 	return &state, nil
 }
@@ -181,16 +189,18 @@ func (c *Cluster) runLocked(action func(state *manifest) error) error {
 	return action(state)
 }
 
-// findEntries returns the entry of each distinct name.
-func (m *manifest) findEntries(names []string) ([]*entry, error) {
+// findEntries returns the entry of each distinct name among candidates.
+func findEntries(candidates []*entry, names []string) ([]*entry, error) {
 	var entries []*entry
 	for _, name := range names {
-		index := slices.IndexFunc(m.Entries, func(candidate *entry) bool { return candidate.Name == name })
-		if index < 0 {
-			return nil, fmt.Errorf("no node is named %q; the names are %s to %s", name, m.Entries[0].Name, m.Entries[len(m.Entries)-1].Name)
+		index := slices.IndexFunc(candidates, func(candidate *entry) bool { return candidate.Name == name })
+		if len(candidates) == 0 {
+			return nil, errors.New(`this directory controls no node yet; run "fenwick devnet start --host HOST" first`)
+		} else if index < 0 {
+			return nil, fmt.Errorf("no node is named %q; the names are %s to %s", name, candidates[0].Name, candidates[len(candidates)-1].Name)
 		}
-		if !slices.Contains(entries, m.Entries[index]) {
-			entries = append(entries, m.Entries[index])
+		if !slices.Contains(entries, candidates[index]) {
+			entries = append(entries, candidates[index])
 		}
 	}
 	return entries, nil
@@ -198,7 +208,10 @@ func (m *manifest) findEntries(names []string) ([]*entry, error) {
 
 // findLocalEntries is findEntries for nodes that must be on this host.
 func (m *manifest) findLocalEntries(names []string) ([]*entry, error) {
-	entries, err := m.findEntries(names)
+	entries, err := findEntries(m.Entries, names)
+	if err != nil && m.IsDerived && m.LocalHost != "" {
+		err = fmt.Errorf("among the nodes of host %q, %w", m.LocalHost, err)
+	}
 	for _, node := range entries {
 		if node.Host != m.LocalHost {
 			return nil, fmt.Errorf("%s runs on host %q, but this directory controls host %q", node.Name, node.Host, m.LocalHost)
@@ -227,7 +240,8 @@ func (c *Cluster) ListAllNodes() ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.describeNodes(state, state.Entries), nil
+	entries, err := c.listAllEntries(state)
+	return c.describeNodes(state, entries), err
 }
 
 // FindNodes returns the named nodes, which must be on this host.
@@ -247,7 +261,7 @@ func (c *Cluster) describeNodes(state *manifest, entries []*entry) []Node {
 			Name: source.Name, Position: source.Position, PublicKey: source.PublicKey, Token: state.Token, Domain: source.Domain,
 			RingPositions: placement.NewRingPositions(source.Position, source.RingPrefixes),
 			Gateway:       "http://" + joinHostPort(source.Host, source.GatewayPort),
-			Profiler:      "http://" + state.formatProfilerAddress(source),
+			Profiler:      "http://" + formatProfilerAddress(source),
 			PeerAddress:   formatMultiaddress(source.Host, source.PeerPort),
 			DataDirectory: c.getPath(source.Name), LogFile: c.getLogPath(source.Name), Process: ProcessRemote,
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
-	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/partition"
@@ -52,8 +51,10 @@ type Distribution struct {
 	Hosts []string
 	// SpareCount is the number of further nodes to admit, for Add to start.
 	SpareCount int
-	// BasePort is the first of the consecutive ports that the nodes use.
+	// BasePort is the first of the consecutive ports that the nodes of each host use.
 	BasePort int
+	// IsDerived leaves it to each host to write its own nodes' directories. More than MaxListedNodeCount nodes imply it.
+	IsDerived bool
 }
 
 // Up creates a cluster on loopback, starts it, and returns when every node votes. On error it leaves no process running.
@@ -67,7 +68,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := cluster.Start(ctx, "")
+	nodes, err := cluster.Start(ctx, StartOptions{})
 	if err == nil {
 		err = cluster.WaitUntilVoting(ctx, nodes)
 	}
@@ -81,10 +82,14 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 // Each machine calls Start on its own copy of the directory.
 func Create(ctx context.Context, options Options, distribution Distribution) (*Cluster, error) {
 	ports := portRange{Next: cmp.Or(distribution.BasePort, DefaultBasePort), End: firstLocalPort}
-	if len(distribution.Hosts) == 0 || distribution.SpareCount < 0 || ports.Next < 1 {
-		return nil, fmt.Errorf("got %d hosts, %d spares and base port %d, expected at least one host and no negative value", len(distribution.Hosts), distribution.SpareCount, ports.Next)
+	if ports.Next >= firstLocalPort {
+		ports.End = firstEphemeralPort
 	}
-	return createCluster(ctx, &manifest{IsDistributed: true, Token: rand.Text(), Ports: ports}, options, distribution)
+	if len(distribution.Hosts) == 0 || slices.Contains(distribution.Hosts, "") || distribution.SpareCount < 0 || ports.Next < 1 {
+		return nil, fmt.Errorf("got %d hosts, %d spares and base port %d, expected at least one host, no empty one and no negative value", len(distribution.Hosts), distribution.SpareCount, ports.Next)
+	}
+	isDerived := distribution.IsDerived || options.NodeCount+distribution.SpareCount > MaxListedNodeCount
+	return createCluster(ctx, &manifest{IsDistributed: true, IsDerived: isDerived, Token: rand.Text(), Ports: ports}, options, distribution)
 }
 
 func createCluster(ctx context.Context, state *manifest, options Options, distribution Distribution) (*Cluster, error) {
@@ -106,43 +111,69 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 	if state.Defaults, err = options.resolve(NodeOptions{CapacityBytes: DefaultCapacityBytes}); err != nil {
 		return nil, err
 	}
-	var drafts []draft
-	var founders []transport.Peer
-	var domains []string
-	for index := range options.NodeCount + distribution.SpareCount {
-		node, err := state.appendEntry(distribution.Hosts[index%len(distribution.Hosts)], state.Defaults)
-		if err != nil {
-			return nil, err
-		}
-		if node.IsSpare = index >= options.NodeCount; !node.IsSpare {
-			founders = append(founders, transport.Peer{PublicKey: node.PublicKey, Addresses: []string{formatMultiaddress(node.Host, node.PeerPort)}})
-			domains = append(domains, node.Domain)
-		}
-		drafts = append(drafts, node)
+	roster := &Roster{
+		Hosts: distribution.Hosts, FounderCount: options.NodeCount, SpareCount: distribution.SpareCount, DomainCount: options.DomainCount, Ports: state.Ports,
+		KeySeed: rand.Text(), Hour: cmp.Or(options.Hour, DefaultHour),
 	}
-	_, err = authority.Create(cluster.GetAuthorityDirectory(), authority.Settings{
-		Hour: cmp.Or(options.Hour, DefaultHour), RingCount: options.RingCount, StandardCapacityBytes: state.Defaults.CapacityBytes, RepairDelayBytes: options.RepairDelayBytes,
-		FounderDomains: domains, SpareBytes: options.SpareBytes,
-	}, founders)
+	drafts, err := state.draftNodes(roster, "")
 	if err != nil {
 		return nil, err
 	}
-	network, err := cluster.delegateRegistrar(founders[0].PublicKey)
+	founders, spares := drafts[:options.NodeCount], drafts[options.NodeCount:]
+	warnings, err := cluster.foundNetwork(founders, authority.Settings{
+		Hour: roster.Hour, RingCount: options.RingCount, StandardCapacityBytes: state.Defaults.CapacityBytes,
+		RepairDelayBytes: options.RepairDelayBytes, SpareBytes: options.SpareBytes,
+	})
+	if err == nil && len(spares) > 0 {
+		err = cluster.admitNodes(ctx, spares, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(textfile.WriteJSON(cluster.GetNetworkPath(), network, 0o644), partition.Write(cluster.getPath(partitionFile), nil)); err != nil {
+	if cluster.warnings = append(cluster.warnings, warnings...); state.IsDistributed {
+		state.Roster = roster
+	}
+	if state.IsDerived {
+		certificates := make([]identity.Certificate, len(spares))
+		for index, spare := range spares {
+			certificates[index] = spare.certificate
+		}
+		state.Version, err = derivedFormatVersion, textfile.WriteJSON(cluster.getPath(sparesFile), certificates, 0o644)
+	} else {
+		for _, node := range drafts {
+			state.Entries = append(state.Entries, node.entry)
+		}
+		err = cluster.writeNodes(state, drafts)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := cluster.admitNodes(ctx, state, drafts, nil); err != nil {
-		return nil, err
-	}
-	var certificates []*identity.Certificate
-	for index := range network.Founders {
-		certificates = append(certificates, &network.Founders[index].Certificate)
-	}
-	cluster.warnings = append(cluster.warnings, identity.CountDomains(certificates).ListWarnings()...)
 	return cluster, cluster.writeManifest(state)
+}
+
+// foundNetwork writes the authority and the network file, gives drafts their certificates, and returns the warnings about their domains.
+func (c *Cluster) foundNetwork(drafts []draft, settings authority.Settings) (warnings []string, err error) {
+	founders := make([]transport.Peer, len(drafts))
+	for index, node := range drafts {
+		founders[index] = transport.Peer{PublicKey: node.PublicKey, Addresses: []string{formatMultiaddress(node.Host, node.PeerPort)}}
+		settings.FounderDomains = append(settings.FounderDomains, node.Domain)
+	}
+	if _, err := authority.Create(c.GetAuthorityDirectory(), settings, founders); err != nil {
+		return nil, err
+	}
+	network, err := c.delegateRegistrar(founders[0].PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(textfile.WriteJSON(c.GetNetworkPath(), network, 0o644), partition.Write(c.getPath(partitionFile), nil),
+		assignCertificates(drafts, listFounderCertificates(network))); err != nil {
+		return nil, err
+	}
+	certificates := make([]*identity.Certificate, len(drafts))
+	for index := range drafts {
+		certificates[index] = &drafts[index].certificate
+	}
+	return identity.CountDomains(certificates).ListWarnings(), nil
 }
 
 // resolve returns o with defaults for its unset fields, after checking it.
@@ -160,45 +191,4 @@ func (o NodeOptions) resolve(defaults NodeOptions) (resolved NodeOptions, err er
 		}
 	}
 	return resolved, err
-}
-
-// Start starts this host's stopped nodes, except spares, and returns them all once their gateways answer.
-// host selects the share of a distributed cluster. It is recorded, so later calls may leave it empty.
-func (c *Cluster) Start(ctx context.Context, host string) (nodes []Node, err error) {
-	if err := c.runLocked(func(state *manifest) error {
-		if host = cmp.Or(host, state.LocalHost); host != state.LocalHost || host == "" {
-			if err := c.selectHost(state, host); err != nil {
-				return err
-			}
-		}
-		entries := state.listLocalEntries(false)
-		err := c.spawnNodes(state, entries)
-		nodes = c.describeNodes(state, entries)
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	return nodes, c.waitUntilServing(ctx, nodes)
-}
-
-// selectHost makes this copy of a distributed cluster's directory control the nodes of host.
-func (c *Cluster) selectHost(state *manifest, host string) error {
-	if state.LocalHost != "" {
-		return fmt.Errorf("%s controls the nodes of host %q, not %q; each host needs its own copy", c.directory, state.LocalHost, host)
-	}
-	state.LocalHost = host
-	entries := slices.Concat(state.listLocalEntries(false), state.listLocalEntries(true))
-	if len(entries) == 0 {
-		return fmt.Errorf("no node is assigned to host %q; pass one of the hosts given at creation, such as %q", host, state.Entries[0].Host)
-	}
-	if err := checkMachineLimits(len(entries)); err != nil {
-		return err
-	}
-	if err := runParallel(entries, c.installNetworkFile); err != nil {
-		return err
-	}
-	if err := vfs.SyncFilesystem(c.directory); err != nil { // The copy of the directory has to survive a power loss.
-		return err
-	}
-	return c.writeManifest(state)
 }

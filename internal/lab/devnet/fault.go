@@ -85,9 +85,9 @@ func (c *Cluster) Restart(ctx context.Context, options RestartOptions, names ...
 			}
 		}
 		if options.Rejoin {
-			return c.spawnNodes(state, entries, "--rejoin")
+			return c.spawnNodes(ctx, state, entries, 0, "--rejoin")
 		}
-		return c.spawnNodes(state, entries)
+		return c.spawnNodes(ctx, state, entries, 0)
 	}); err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (c *Cluster) prepareRestart(state *manifest, node *entry, options RestartOp
 		return nil
 	}
 	if options.NewAddress {
-		if node.PeerPort, err = state.allocatePort(); err != nil {
+		if node.PeerPort, err = state.allocatePort(&state.Ports); err != nil {
 			return err
 		}
 	}
@@ -188,8 +188,12 @@ type Cut struct {
 // Partition adds cut to those in force. It takes effect before the call returns, and lasts across restarts until Heal.
 func (c *Cluster) Partition(cut Cut) error {
 	return c.runLocked(func(state *manifest) error {
-		from, fromError := state.findPublicKeys(cut.From)
-		to, toError := state.findPublicKeys(cut.To)
+		entries, err := c.listAllEntries(state)
+		if err != nil {
+			return err
+		}
+		from, fromError := findPublicKeys(entries, cut.From)
+		to, toError := findPublicKeys(entries, cut.To)
 		cuts, readError := partition.Read(c.getPath(partitionFile))
 		if err := errors.Join(fromError, toError, readError); err != nil {
 			return err
@@ -201,8 +205,8 @@ func (c *Cluster) Partition(cut Cut) error {
 	})
 }
 
-func (m *manifest) findPublicKeys(names []string) (keys []identity.PublicKey, err error) {
-	entries, err := m.findEntries(names)
+func findPublicKeys(candidates []*entry, names []string) (keys []identity.PublicKey, err error) {
+	entries, err := findEntries(candidates, names)
 	for _, node := range entries {
 		keys = append(keys, node.PublicKey)
 	}
@@ -224,9 +228,12 @@ func (c *Cluster) Down() error {
 // Discard is Down for a cluster that will not start again. It also removes what the nodes have left outside their directories.
 func (c *Cluster) Discard() error {
 	downErr := c.Down()
-	nodes, err := c.ListAllNodes()
-	for _, node := range nodes {
+	state, err := c.readManifest()
+	if err != nil {
+		return errors.Join(downErr, err)
+	}
+	for _, node := range state.Entries {
 		statefile.RemoveBootMarker(vfs.OpenMemory(), node.PublicKey)
 	}
-	return errors.Join(downErr, err)
+	return downErr
 }

@@ -39,8 +39,10 @@ const (
 	maxThreadedNodesPerCore = 24
 	// crowdedNiceValue keeps clients on the same machine, such as a load generator, from queueing behind thousands of threads.
 	crowdedNiceValue = 10
-	// Crowded nodes share two thirds of the memory, because each would take over 100 MiB under load. Below minMemoryLimitBytes they would only collect garbage.
-	minMemoryLimitBytes = 48 << 20
+	// Crowded nodes share two thirds of the memory, because each would take over 100 MiB under load. With less than
+	// minMemoryLimitBytes, and memoryLimitBytesPerMember for each founder, they would only collect garbage.
+	minMemoryLimitBytes       = 48 << 20
+	memoryLimitBytesPerMember = 1 << 10
 )
 
 func (c *Cluster) getLogPath(name string) string { return c.getPath("logs", name+".log") }
@@ -64,8 +66,8 @@ func (c *Cluster) inspectProcess(name string) (int, ProcessState) {
 	return int(pid), ProcessRunning
 }
 
-// spawnNodes starts a process with flags for each of entries that has none. The caller holds the cluster's lock.
-func (c *Cluster) spawnNodes(state *manifest, entries []*entry, flags ...string) error {
+// spawnNodes starts a process with flags for each of entries that has none, evenly spaced over spread. The caller holds the cluster's lock.
+func (c *Cluster) spawnNodes(ctx context.Context, state *manifest, entries []*entry, spread time.Duration, flags ...string) error {
 	if err := errors.Join(os.MkdirAll(c.getPath("logs"), 0o755), os.MkdirAll(c.getPath("run"), 0o755)); err != nil {
 		return err
 	}
@@ -82,24 +84,55 @@ func (c *Cluster) spawnNodes(state *manifest, entries []*entry, flags ...string)
 		if nodeCount > maxThreadedNodesPerCore*runtime.NumCPU() {
 			threadCount = 1
 		}
-		memoryLimit = strconv.FormatUint(max(memory.Total*2/3/uint64(nodeCount), minMemoryLimitBytes), 10)
+		memoryLimit = strconv.FormatUint(max(memory.Total*2/3/uint64(nodeCount), state.getMinMemoryLimit()), 10)
 	}
 	// Heap sampling costs memory, and a node without a profiler has none. Another GODEBUG in the environment turns it on.
-	environment := append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GOMEMLIMIT=" + memoryLimit, "GODEBUG=memprofilerate=0"}, os.Environ()...)
+	buildEnvironment := func(node *entry) []string {
+		settings := []string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GOMEMLIMIT=" + memoryLimit, "GODEBUG=memprofilerate=0"}
+		if state.hasRoleInLargeNetwork(node) {
+			settings = append(settings, "GOMAXPROCS="+strconv.Itoa(max(threadCount, crowdedProcessorCount)), "GOMEMLIMIT=off")
+		}
+		return append(settings, os.Environ()...)
+	}
 	// Nodes that are added later get the priority of the founders, which would otherwise starve them.
 	isNiced := state.HostFounderCount > maxNodesPerCore*runtime.NumCPU()
+	startedAt := time.Now()
 	return runParallel(entries, func(node *entry) error {
 		if _, processState := c.inspectProcess(node.Name); processState != ProcessStopped {
 			return nil
 		}
+		if spread > 0 {
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("start %s: %w", node.Name, context.Cause(ctx))
+			case <-time.After(spread*time.Duration(slices.Index(entries, node))/time.Duration(len(entries)) - time.Since(startedAt)):
+			}
+		}
 		if err := c.addTrustSetting(node); err != nil {
 			return fmt.Errorf("configure %s: %w", node.Name, err)
 		}
-		if err := c.spawnNode(node, flags, environment, timerSlack, isNiced); err != nil {
+		if err := c.spawnNode(node, flags, buildEnvironment(node), timerSlack, isNiced); err != nil {
 			return fmt.Errorf("start %s: %w", node.Name, err)
 		}
 		return nil
 	})
+}
+
+func (m *manifest) getMinMemoryLimit() uint64 {
+	if m.Roster == nil {
+		return minMemoryLimitBytes
+	}
+	return minMemoryLimitBytes + memoryLimitBytesPerMember*uint64(m.Roster.FounderCount)
+}
+
+// hasRoleInLargeNetwork reports whether node does work for every member, and so needs more than its share of the machine.
+func (m *manifest) hasRoleInLargeNetwork(node *entry) bool {
+	for index := 0; m.IsDerived && HasRole(index); index++ {
+		if node.Name == FormatNodeName(index) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Cluster) spawnNode(node *entry, flags, environment []string, timerSlack time.Duration, isNiced bool) error {

@@ -20,7 +20,7 @@ func createSleepingCluster(t *testing.T) *Cluster {
 	}
 	if err := cluster.runLocked(func(state *manifest) error {
 		state.LocalHost = "a.invalid"
-		return errors.Join(cluster.writeManifest(state), cluster.spawnNodes(state, state.listLocalEntries(false)))
+		return errors.Join(cluster.writeManifest(state), cluster.spawnNodes(t.Context(), state, state.listLocalEntries(false), 0))
 	}); err != nil {
 		t.Fatal(err)
 	}

@@ -21,31 +21,30 @@ const maxCopiedNetworkSize = 64 << 10
 // draft is a node that has no directory yet.
 type draft struct {
 	*entry
-	key identity.PrivateKey
+	key         identity.PrivateKey
+	certificate identity.Certificate
 	// requestedPosition and requestedPrefixes are zero for a balanced choice.
 	requestedPosition    *placement.Position
 	requestedPrefixes    placement.RingPrefixes
 	uploadAllowanceBytes uint64
 }
 
-// appendEntry adds a node with a new name, key and ports to m.
-func (m *manifest) appendEntry(host string, options NodeOptions) (node draft, err error) {
-	node.key = identity.GenerateKey()
-	node.entry = &entry{NodeOptions: options, Name: fmt.Sprintf("node-%d", len(m.Entries)), Host: host, PublicKey: node.key.Public()}
+// newDraft returns the node with index, and takes its ports from ports.
+func (m *manifest) newDraft(index int, host string, key identity.PrivateKey, options NodeOptions, ports *portRange) (node draft, err error) {
+	node = draft{key: key, entry: &entry{NodeOptions: options, Name: FormatNodeName(index), Host: host, PublicKey: key.Public()}}
 	if m.DomainCount > 0 {
-		node.Domain = fmt.Sprintf("domain-%d", len(m.Entries)%m.DomainCount)
+		node.Domain = FormatDomainName(index % m.DomainCount)
 	}
 	for _, port := range []*int{&node.PeerPort, &node.GatewayPort, &node.ProfilerPort} {
-		if *port, err = m.allocatePort(); err != nil {
+		if *port, err = m.allocatePort(ports); err != nil {
 			return node, err
 		}
 	}
-	m.Entries = append(m.Entries, node.entry)
 	return node, nil
 }
 
-// admitNodes obtains the certificates of drafts and writes their data directories. members is a node's table, or nil.
-func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draft, members []api.Member) error {
+// admitNodes obtains the certificates of drafts. members is a node's table, or nil.
+func (c *Cluster) admitNodes(ctx context.Context, drafts []draft, members []api.Member) error {
 	issuer, err := authority.Open(c.GetAuthorityDirectory())
 	if err != nil {
 		return err
@@ -64,10 +63,34 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 		return err
 	}
 	c.warnings = issuer.ListWarnings()
-	certificates := map[identity.PublicKey]identity.Certificate{}
 	for index, admission := range issued {
-		drafts[index].Position, drafts[index].RingPrefixes, certificates[admission.PublicKey] = admission.Position, admission.RingPrefixes, admission.Certificate
+		drafts[index].setCertificate(admission.Certificate)
 	}
+	return nil
+}
+
+func (d *draft) setCertificate(certificate identity.Certificate) {
+	d.certificate, d.Position, d.RingPrefixes = certificate, certificate.Position, certificate.RingPrefixes
+}
+
+// assignCertificates gives each of drafts the one of certificates with its key.
+func assignCertificates(drafts []draft, certificates []identity.Certificate) error {
+	indexes := make(map[identity.PublicKey]int, len(certificates))
+	for index := range certificates {
+		indexes[certificates[index].PublicKey] = index
+	}
+	for draftIndex, node := range drafts {
+		index, isFound := indexes[node.PublicKey]
+		if !isFound {
+			return fmt.Errorf("%s has no certificate in %s or %s, which must be of the same \"devnet create\" as %s", node.Name, datadir.NetworkFile, sparesFile, manifestFile)
+		}
+		drafts[draftIndex].setCertificate(certificates[index])
+	}
+	return nil
+}
+
+// writeNodes writes the data directories of drafts, which have certificates. In a distributed cluster they lack the network file.
+func (c *Cluster) writeNodes(state *manifest, drafts []draft) error {
 	hasCachedReads := !state.IsDistributed && datadir.CheckDeviceReads(c.getPath()) != nil
 	return runParallel(drafts, func(node draft) error {
 		node.AllowsCachedProofs, node.HasTrustSetting = hasCachedReads, true
@@ -79,7 +102,7 @@ func (c *Cluster) admitNodes(ctx context.Context, state *manifest, drafts []draf
 				return err
 			}
 		}
-		return textfile.WriteJSON(c.getPath(node.Name, datadir.CertificateFile), certificates[node.PublicKey], 0o644)
+		return textfile.WriteJSON(c.getPath(node.Name, datadir.CertificateFile), node.certificate, 0o644)
 	})
 }
 
@@ -88,26 +111,26 @@ func (c *Cluster) ListWarnings() []string { return c.warnings }
 
 func (c *Cluster) installNetworkFile(node *entry) error {
 	path := c.getPath(node.Name, datadir.NetworkFile)
+	if information, err := os.Stat(c.GetNetworkPath()); err == nil && information.Size() > maxCopiedNetworkSize {
+		return errors.Join(os.RemoveAll(path), os.Link(c.GetNetworkPath(), path))
+	}
 	content, err := os.ReadFile(c.GetNetworkPath())
 	if err != nil {
 		return err
 	}
-	if len(content) <= maxCopiedNetworkSize {
-		return textfile.Write(path, content, 0o644)
-	}
-	return errors.Join(os.RemoveAll(path), os.Link(c.GetNetworkPath(), path))
+	return textfile.Write(path, content, 0o644)
 }
 
 func (m *manifest) buildConfig(node *entry) datadir.Config {
 	return datadir.Config{
 		Capacity: datadir.Size(node.CapacityBytes),
 		Peers: datadir.PeersConfig{
-			Listen:         []string{formatMultiaddress(m.getListenHost(), node.PeerPort)},
+			Listen:         []string{formatMultiaddress(selectListenHost(node, "0.0.0.0"), node.PeerPort)},
 			Advertise:      []string{formatMultiaddress(node.Host, node.PeerPort)},
 			Bootstrap:      node.Bootstrap,
 			MaxConnections: node.MaxConnections,
 		},
-		Gateway: datadir.GatewayConfig{Listen: joinHostPort(m.getListenHost(), node.GatewayPort), Token: m.Token, TrustLocalUsers: true},
-		Debug:   datadir.DebugConfig{PprofListen: m.formatProfilerAddress(node), PartitionFile: "../" + partitionFile, AllowCachedProofs: node.AllowsCachedProofs},
+		Gateway: datadir.GatewayConfig{Listen: joinHostPort(selectListenHost(node, "0.0.0.0"), node.GatewayPort), Token: m.Token, TrustLocalUsers: true},
+		Debug:   datadir.DebugConfig{PprofListen: formatProfilerAddress(node), PartitionFile: "../" + partitionFile, AllowCachedProofs: node.AllowsCachedProofs},
 	}
 }

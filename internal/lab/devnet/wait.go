@@ -31,9 +31,11 @@ func (n Node) FetchStatus(ctx context.Context) (api.Status, error) {
 func waitForNodes(ctx context.Context, nodes []Node, check func(Node) (pendingReason string, err error)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	startedAt := time.Now()
 	return runParallel(nodes, func(node Node) error {
 		lastReason := "not checked"
-		for delay := time.Millisecond; ctx.Err() == nil; delay = min(2*delay, 200*time.Millisecond) {
+		// A long wait means that the nodes are short of processors, which polls would take from them.
+		for delay := time.Millisecond; ctx.Err() == nil; delay = min(2*delay, max(200*time.Millisecond, time.Since(startedAt)/32), 2*time.Second) {
 			reason, err := check(node)
 			if err != nil {
 				cancel(err)
