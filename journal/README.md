@@ -645,3 +645,4 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K161: `import` trusted timestamps that do not show every write](bugs/k161-writes-without-timestamps.md)
 - [K162: three ways in which a denylist silently withheld too little](bugs/k162-denylist-without-effect.md)
 - [K171: a node with a read-only access log started as healthy](bugs/k171-read-only-access-log.md)
+- [K166: a clean restart counted as a crash](bugs/k166-clean-restart-counts-as-crash.md)

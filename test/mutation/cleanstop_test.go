@@ -48,10 +48,10 @@ func init() {
 		{"the seal outlasts a start", byDisk("crash before the first heartbeat"), []edit{{"protocol/membership/statefile/stopmarker.go", "RetryWithReserve(f.Remove)", "RetryWithReserve(func() error { return nil })"}}},
 		{"a witness inherits from any disk", byModel("snapshots"), []edit{{rules, "t.claim = &seal; isLatest", "t.claim = &seal; true"}}},
 		{"any boot marker counts", detectByTest("testing/sim", "TestSnapshotsOfOneCleanStopDoNotHideAStoppedHolder"), []edit{
-			{sealer, "removedStamp == bootStamp", `bootStamp != ""`},
+			{sealer, "slices.Contains(removedStamps, marker.BootStamp)", `len(removedStamps) > 0 && !slices.Contains(removedStamps, "")`},
 		}},
 		{"the boot marker outlasts a start", detectByTest("testing/sim", "TestSnapshotsAfterACrashDoNotHideAStoppedHolder"), []edit{
-			{"protocol/membership/statefile/stopmarker.go", "m.fs.Remove(m.name) != nil", "false"},
+			{"protocol/membership/statefile/stopmarker.go", "m.fs.Remove(name) == nil && ", ""},
 		}},
 		{"a copied table has a seal", detectByTest("testing/sim", "TestCopiesOfOneCleanStopDoNotHideAStoppedHolder"), []edit{
 			{sealer, " && isSealed(s.state.TableFile)", ""},

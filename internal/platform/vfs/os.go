@@ -29,13 +29,8 @@ func NewOS(root string) (*OS, error) { return openOS(root, false) }
 // NewReadOnlyOS returns an FS at the existing directory root that refuses every modification.
 func NewReadOnlyOS(root string) (*OS, error) { return openOS(root, true) }
 
-// OpenMemory returns the machine's shared tmpfs, which a reboot empties, or nil if it has none.
-var OpenMemory = sync.OnceValue(func() FS {
-	if memory, err := NewOS("/dev/shm"); err == nil && memory.typeName == typeTmpfs {
-		return memory
-	}
-	return nil
-})
+// OpenMemory returns a directory of all users that a reboot empties, such as the machine's shared tmpfs, or nil if it has none.
+var OpenMemory = sync.OnceValue(openMemory)
 
 func openOS(directory string, readOnly bool) (*OS, error) {
 	root, err := os.OpenRoot(directory)

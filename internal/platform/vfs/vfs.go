@@ -38,6 +38,8 @@ type FS interface {
 	// Stat describes what a new process would find at name: it resolves the path of the root again. The error
 	// wraps fs.ErrNotExist if name is missing, or if that path no longer leads to the root of this FS.
 	Stat(name string) (FileInfo, error)
+	// ReadOrigin returns errors.ErrUnsupported if the filesystem records no birth times.
+	ReadOrigin(name string) (Origin, error)
 	Remove(name string) error
 	Rename(oldName, newName string) error
 	// MakeDirectory creates name unless it exists. Its parent must exist.

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -13,6 +15,10 @@ import (
 )
 
 // This file applies the rules of package cleanstop to the table and the local state.
+
+const missingBootMarkerWarning = "/dev/shm lacks this user's mark of the last clean stop, as is normal after a reboot or a move; " +
+	"if many members restart like this together while one is absent, missing keys get 503. " +
+	"To keep the mark, run a container with \"-v /dev/shm:/dev/shm\", and a login user's node with RemoveIPC=no in logind.conf"
 
 // StoreSummary describes a store that accepts no more records.
 type StoreSummary struct {
@@ -48,20 +54,18 @@ type Sealer struct {
 
 // load durably invalidates the seal of state, and applies it to ledger if it was valid. view is that of state.
 func (s *Sealer) load(state *statefile.State, view *View, ledger *voting.Ledger) error {
-	removedStamp := s.boot.Remove()
-	content, err := s.marker.Read()
-	if err != nil || len(content) == 0 {
+	removedStamps := s.boot.Remove()
+	marker, err := s.marker.ReadStopMarker()
+	if marker == nil {
 		return err
 	}
 	if err := s.marker.RemoveStopMarker(); err != nil {
 		return err
 	}
-	sealedStamp, bootStamp := statefile.ParseStopMarker(content)
-	s.isLatest = removedStamp != "" && removedStamp == bootStamp
-	isSealed := func(file *statefile.File) bool {
-		stamp, err := file.ReadStamp()
-		return err == nil && stamp == sealedStamp
+	if s.isLatest = slices.Contains(removedStamps, marker.BootStamp); !s.isLatest {
+		s.logger.Warn(missingBootMarkerWarning)
 	}
+	isSealed := marker.IsValidFor
 	isNewFounder := state.Authority == nil && s.directory.tableState == lifecycle.TableInitial && s.directory.isFounder(view.Self.Position())
 	switch {
 	case isNewFounder && isSealed(s.state.FirstStartFile):

@@ -3,6 +3,7 @@
 package memfs
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"math"
@@ -361,6 +362,9 @@ func (m *FS) listChildren(directory string) []string {
 	slices.Sort(names)
 	return names
 }
+
+// ReadOrigin implements vfs.FS.
+func (*FS) ReadOrigin(string) (vfs.Origin, error) { return vfs.Origin{}, errors.ErrUnsupported }
 
 // SyncDirectory implements vfs.FS.
 func (m *FS) SyncDirectory(directory string) error {

@@ -1,0 +1,8 @@
+package vfs
+
+func openMemory() FS {
+	if memory, err := NewOS("/dev/shm"); err == nil && memory.typeName == typeTmpfs {
+		return memory
+	}
+	return nil
+}
