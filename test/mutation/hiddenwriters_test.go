@@ -6,8 +6,8 @@ func init() {
 		{"the timestamps of tmpfs are trusted", detectByTest("platform/inputfile", "TestWriteToALongMappedPageIsDetected/memory"), []edit{
 			{input, "r.class == FilesystemTimestamped && ", ""},
 		}},
-		{"a lease on a shared filesystem excludes writers", detectByTest("server/denylist", "TestLeaseOnAnUnknownFilesystemProvesNothing"), []edit{
-			{"server/denylist/writers_linux.go", "inputfile.ClassifyFilesystem(descriptor) != inputfile.FilesystemShared {", "inputfile.ClassifyFilesystem(descriptor) >= 0 {"},
+		{"a lease on a shared filesystem excludes writers", detectByTest("server/denylist", "TestOnlyALocalLeaseExcludesWriters"), []edit{
+			{"server/denylist/writers_linux.go", " && class != inputfile.FilesystemShared", ""},
 		}},
 		{"a replaced denylist is current", detectByTest("server/denylist", "TestReplacementBehindAMountIsReported"), []edit{
 			{"server/denylist/file.go", "if version.isUnlinked {", "if false {"},

@@ -20,13 +20,18 @@ func findWriters(path string) writerState {
 	if err := unix.Fstatfs(descriptor, &filesystem); err != nil || isRemote(uint32(filesystem.Type)) {
 		return writersUnknown
 	}
-	switch _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK); {
-	case err == nil:
-		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK)    // Closing releases it too, unless a child process has inherited it.
-		if inputfile.ClassifyFilesystem(descriptor) != inputfile.FilesystemShared { // FUSE and others grant a lease without asking their server.
-			return writersAbsent
-		}
-	case errors.Is(err, unix.EAGAIN):
+	if _, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK); err == nil {
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK) // Closing releases it too, unless a child process has inherited it.
+	}
+	return interpretLease(err, inputfile.ClassifyFilesystem(descriptor))
+}
+
+// interpretLease trusts a granted lease only on a local filesystem: FUSE and others grant one without asking their server.
+func interpretLease(leaseErr error, class inputfile.FilesystemClass) writerState {
+	switch {
+	case leaseErr == nil && class != inputfile.FilesystemShared:
+		return writersAbsent
+	case errors.Is(leaseErr, unix.EAGAIN):
 		return writersPresent
 	}
 	return writersUnknown
@@ -44,6 +49,5 @@ func isLinkCountReliable(path string) bool {
 		return false
 	}
 	defer unix.Close(descriptor)
-	class := inputfile.ClassifyFilesystem(descriptor)
-	return class != inputfile.FilesystemShared
+	return inputfile.ClassifyFilesystem(descriptor) != inputfile.FilesystemShared
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/inputfile"
 )
 
 func TestStalledWriterLiftsNoRule(t *testing.T) {
@@ -50,8 +52,10 @@ func TestReplacementBehindAMountIsReported(t *testing.T) {
 	}
 }
 
-func TestLeaseOnAnUnknownFilesystemProvesNothing(t *testing.T) {
-	if actual := findWriters("/proc/self/status"); actual != writersUnknown {
-		t.Errorf("findWriters() = %d on procfs, expected writersUnknown", actual)
+func TestOnlyALocalLeaseExcludesWriters(t *testing.T) {
+	for class, expected := range map[inputfile.FilesystemClass]writerState{inputfile.FilesystemShared: writersUnknown, inputfile.FilesystemLocal: writersAbsent} {
+		if actual := interpretLease(nil, class); actual != expected {
+			t.Errorf("interpretLease(nil, %d) = %d, expected %d", class, actual, expected)
+		}
 	}
 }
