@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -37,6 +39,9 @@ func WriteStatus(output io.Writer, status api.Status) error {
 		table.addRow("Uploaded", "%s in the last day", formatAllowance(status.UploadedBytes, status.UploadAllowanceBytes))
 	}
 	table.addRow("Records", "%s", formatRecords(status.RecordCount, status.RecordBytes))
+	if status.ReplacedCount > 0 {
+		table.addRow("Replaced", "%s, the last on %s", english.Plural(int(status.ReplacedCount), "damaged copy", "damaged copies"), status.LastReplacedAt.Format(time.DateOnly))
+	}
 	if status.LiveCopyShares != (api.CopyShares{}) {
 		table.addRow("Live copies", "%s", formatCopyShares(status.LiveCopyShares))
 	}

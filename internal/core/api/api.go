@@ -136,7 +136,7 @@ const ReasonNoLease = "the node has no lease"
 // ReasonNoSupport is the Status.NotVotingReason of a node that gives receipts and proofs, but no absent votes.
 const ReasonNoSupport = "too few of the node's panel hold leases, so it cannot rule out that a key is stored"
 
-// Status describes a node. Counters start at zero with the process, except PrunedCount and FreedBytes.
+// Status describes a node. Counters start at zero with the process, except PrunedCount, FreedBytes and Assessment.ReplacedCount.
 type Status struct {
 	Assessment
 
@@ -215,6 +215,8 @@ type Counters struct {
 	// FetchedBytes and PushedBytes are the record bytes received by hand-off or repair, and sent to provers that lacked them.
 	FetchedBytes int64 `json:"fetched_bytes"`
 	PushedBytes  int64 `json:"pushed_bytes"`
+	// ReplacedCount is the process's part of Assessment.ReplacedCount.
+	ReplacedCount int64 `json:"replaced_count"`
 	// ReconciliationBytes is the size of the fingerprint and key list messages of the reconciliations that this node started.
 	ReconciliationBytes int64 `json:"reconciliation_bytes"`
 	// ProvedBytes is the record bytes read to answer challenges.

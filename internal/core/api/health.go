@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
@@ -81,6 +83,9 @@ type Assessment struct {
 	Version  string     `json:"version"`
 	// FreedBytes is the record bytes pruned whose space the filesystem has got back, across restarts.
 	FreedBytes int64 `json:"freed_bytes"`
+	// ReplacedCount is the number of damaged copies that good ones have replaced, across restarts. LastReplacedAt is zero without any.
+	ReplacedCount  int64     `json:"replaced_count"`
+	LastReplacedAt time.Time `json:"last_replaced_at,omitzero"`
 	// UsableCapacityBytes is the capacity, or the used and the free space of the filesystem if that is less.
 	UsableCapacityBytes int64 `json:"usable_capacity_bytes"`
 	// SurplusAgeSeconds is for how long this process has had its oldest surplus.

@@ -161,7 +161,7 @@ type Stats struct {
 // GetStats returns the current counters and alarms.
 func (s *Service) GetStats() Stats {
 	return Stats{
-		FetchedBytes: s.Comparisons.GetFetchedBytes(), ReconciliationBytes: s.Comparisons.Summaries.GetExchangedBytes(),
+		FetchedBytes: s.Comparisons.GetFetchedBytes() + s.Replacer.GetFetchedBytes(), ReconciliationBytes: s.Comparisons.Summaries.GetExchangedBytes(),
 		WantedCount: int64(s.Comparisons.Unfetchable.CountKeys()), Alarms: s.alarms.ListTexts(),
 	}
 }

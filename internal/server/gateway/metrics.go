@@ -102,6 +102,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"spare_bytes", gauge, status.SpareBytes, "Size of the spare copies, which the node keeps for the next departure."},
 		{"blocked_cells", gauge, int64(len(status.BlockedCells)), "Cells whose surplus the last attempt could not prune."},
 		{"damaged_records", gauge, status.DamagedCount, "Stored records that are damaged and await a good copy."},
+		{"replaced_records_total", counter, status.ReplacedCount, "Damaged copies that good ones have replaced, across restarts."},
 		{"wanted_records", gauge, status.WantedCount, "Records of the node's range that it could not fetch."},
 		{"unreclaimed_bytes", gauge, status.UnreclaimedBytes, "Space of deleted records not yet returned to the filesystem."},
 		{"pending_rewrite_bytes", gauge, status.PendingRewriteBytes, "Data that the store has yet to sort or compact."},

@@ -32,6 +32,7 @@ const (
 	CodeNeighborsDown     api.ProblemCode = "neighbors_down"
 	CodeFull              api.ProblemCode = "full"
 	CodeDamagedRecords    api.ProblemCode = "damaged_records"
+	CodeReplacedRecords   api.ProblemCode = "replaced_records"
 	CodeSmallCapacity     api.ProblemCode = "small_capacity"
 	CodeSmallFilesystem   api.ProblemCode = "small_filesystem"
 	CodePruningBlocked    api.ProblemCode = "pruning_blocked"
@@ -88,6 +89,8 @@ type Observation struct {
 	IsFull bool
 	// IsSurplusOverdue reports that surplus is older than the time within which it should be reclaimed.
 	IsSurplusOverdue bool
+	// HasRecentReplacement reports that Status.LastReplacedAt is recent enough for a notice.
+	HasRecentReplacement bool
 	// MissingDeletionCount is the number of deletions that the prune log has lost.
 	MissingDeletionCount int64
 	// NotaryStopCause is nil unless the node is a notary that cannot extend its network log.
@@ -264,6 +267,10 @@ func (l *problemList) addStorage(o Observation) {
 			summary += " It fetches good copies from other nodes."
 		}
 		l.add(CodeDamagedRecords, api.HealthWarning, summary, "If the number keeps growing, check the disk.")
+	}
+	if o.HasRecentReplacement {
+		l.add(CodeReplacedRecords, api.HealthOK, fmt.Sprintf("Damaged copies that this node has replaced: %d, the last on %s.",
+			status.ReplacedCount, status.LastReplacedAt.Format("2006-01-02 at 15:04 MST")), "If the number keeps growing, check the disk.")
 	}
 	summary, advice := "Some surplus is kept, because too few other nodes have proved that they have it.", "No record is at risk. Tell the network's authority which members block it."
 	if index := slices.IndexFunc(status.BlockedCells, func(cell api.BlockedCell) bool { return len(cell.Members) == 0 && !cell.IsWaiting }); index >= 0 {

@@ -30,7 +30,9 @@ const (
 	reclaimTimeout = 30 * time.Minute
 	// refusalLifetime is for how long a refused write makes the node count as full, unless it frees space.
 	refusalLifetime = 10 * time.Minute
-	spaceInterval   = 30 * time.Second
+	// replacementNoticeLifetime exceeds a scrub pass of 2 TB, so a disk that goes on losing data keeps its notice.
+	replacementNoticeLifetime = 31 * 24 * time.Hour
+	spaceInterval             = 30 * time.Second
 )
 
 // Snapshot is the state of the node at one instant.
@@ -166,6 +168,11 @@ func (s *Service) assessNode() Snapshot {
 		LiveCopyShares:      coverage.LiveCopyShares, NeighborCount: coverage.NeighborCount, UnreachableNeighbors: append([]placement.Position{}, coverage.Down...),
 		RecentRequests: api.RecentRequests{Uploads: s.uploads.GetOutcomes(now), Reads: s.reads.GetOutcomes(now)},
 	}
+	damage := s.totals.updateDamage(status.Counters.ReplacedCount, s.Runtime.WallTime())
+	status.ReplacedCount = damage.ReplacedCount
+	if damage.ReplacedCount > 0 {
+		status.LastReplacedAt = time.Unix(damage.ReplacedAt, 0).UTC()
+	}
 	isSurplusOverdue := surplusAge > s.Network.Scale(reclaimTimeout)
 	for index, cell := range status.BlockedCells {
 		status.BlockedCells[index].IsWaiting = !isSurplusOverdue && health.HasTransientCause(cell)
@@ -177,8 +184,9 @@ func (s *Service) assessNode() Snapshot {
 		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt), UnsupportedDuration: now.Sub(s.supportedAt),
 		HasReachedPeer: s.Client.HasReachedPeer(), LacksAddress: snapshot.LacksAddress, NotaryStopCause: snapshot.NotaryStopCause, WriteBlockers: coverage.WriteBlockers,
 		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
-		IsFull:      now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
-		LacksNotary: snapshot.LacksNotary, IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),
+		IsFull:               now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
+		HasRecentReplacement: s.Runtime.WallTime().Sub(status.LastReplacedAt) < s.Network.Scale(replacementNoticeLifetime),
+		LacksNotary:          snapshot.LacksNotary, IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),
 	})
 	return snapshot
 }

@@ -1,12 +1,9 @@
 package monitor
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
-	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
@@ -15,18 +12,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/server/health"
 )
 
-const totalsVersion = 1
+// damageTotalsFile is apart from health.TotalsFile, which an operator may have to delete for another reason.
+const damageTotalsFile = "damage-totals"
 
-// savedTotals is the content of health.TotalsFile, in big-endian order and followed by its CRC-32.
-type savedTotals struct {
-	Version                   uint32
-	DeletionCount, FreedBytes int64
-}
+// savedTotals is the content of health.TotalsFile.
+type savedTotals struct{ DeletionCount, FreedBytes int64 }
 
-func (t savedTotals) encode() []byte {
-	content, _ := binary.Append(nil, binary.BigEndian, t) // Fails only for a type without a fixed size.
-	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
-}
+// damageTotals is the content of damageTotalsFile. ReplacedAt is the Unix time at which ReplacedCount last grew.
+type damageTotals struct{ ReplacedCount, ReplacedAt int64 }
 
 // deletionLog is the subset of the prune log that the monitor calls. No method does I/O.
 type deletionLog interface {
@@ -34,31 +27,32 @@ type deletionLog interface {
 	GetLostCount() int64
 }
 
-// totals counts deletions across restarts. Its file is overwritten without an fsync, so a crash may leave lower values, but never
-// a higher count than the prune log's, which is durable first.
+// totals counts deletions and replaced copies across restarts. A crash may leave lower values, but never a higher count of deletions
+// than the prune log's, which is durable first.
 type totals struct {
 	fs      vfs.FS
 	account *quota.Account
 	changed sched.Signal
 	log     deletionLog
-	// earlier is what earlier processes saved.
-	earlier savedTotals
+	// earlier and earlierDamage are what earlier processes saved.
+	earlier       savedTotals
+	earlierDamage damageTotals
 
-	saveLock sched.Mutex // protects the file
-	mutex    sync.Mutex  // protects the fields below
-	current  savedTotals
+	saveLock    sched.Mutex // protects the files and savedDamage
+	savedDamage damageTotals
+
+	mutex         sync.Mutex // protects the fields below
+	current       savedTotals
+	currentDamage damageTotals
 	// reclaimedBytes is the part of current.FreedBytes that the filesystem has got back. It never falls.
 	reclaimedBytes int64
 }
 
-// loadTotals starts from zero if the file is missing or invalid.
+// loadTotals starts from zero where a file is missing or invalid.
 func loadTotals(config Config, log deletionLog) *totals {
 	t := &totals{log: log, fs: config.FS, account: config.Account, changed: config.Runtime.NewSignal(), saveLock: sched.NewMutex(config.Runtime)}
-	content, _ := vfs.ReadFile(config.FS, health.TotalsFile)
-	if _, err := binary.Decode(content, binary.BigEndian, &t.current); err != nil || t.current.Version != totalsVersion || !bytes.Equal(content, t.current.encode()) {
-		t.current = savedTotals{Version: totalsVersion}
-	}
-	t.earlier = t.current
+	t.earlier, t.earlierDamage = readTotals[savedTotals](t.fs, health.TotalsFile), readTotals[damageTotals](t.fs, damageTotalsFile)
+	t.current, t.currentDamage, t.savedDamage = t.earlier, t.earlierDamage, t.earlierDamage
 	return t
 }
 
@@ -75,7 +69,7 @@ func (t *totals) update(status *api.Status) (freedBytes int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	deletionCount := max(t.current.DeletionCount, t.countMissingAtStart()+status.PrunedCount) // PrunedCount is 0 while the log is unreadable.
-	if next := (savedTotals{totalsVersion, deletionCount, t.earlier.FreedBytes + status.Counters.PrunedBytes}); next != t.current {
+	if next := (savedTotals{deletionCount, t.earlier.FreedBytes + status.Counters.PrunedBytes}); next != t.current {
 		t.current = next
 		t.changed.Notify()
 	}
@@ -83,45 +77,41 @@ func (t *totals) update(status *api.Status) (freedBytes int64) {
 	return t.reclaimedBytes
 }
 
+// updateDamage schedules a save of the process's replacedCount, and returns the totals across restarts.
+func (t *totals) updateDamage(replacedCount int64, now time.Time) damageTotals {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if totalCount := t.earlierDamage.ReplacedCount + replacedCount; totalCount > t.currentDamage.ReplacedCount {
+		t.currentDamage = damageTotals{totalCount, now.Unix()}
+		t.changed.Notify()
+	}
+	return t.currentDamage
+}
+
 func (t *totals) runSaves() {
 	for t.changed.Wait(sched.Forever) {
-		_ = t.save() // The next deletion tries again, and a failing disk has its own alarm.
+		_ = t.save() // The next change tries again, and a failing disk has its own alarm.
 	}
 }
 
-func (t *totals) save() error {
+func (t *totals) save() (err error) {
 	t.saveLock.Lock()
 	defer t.saveLock.Unlock()
 	t.mutex.Lock()
-	current := t.current
+	current, damage := t.current, t.currentDamage
 	t.mutex.Unlock()
+	if damage != t.savedDamage {
+		if err = writeTotals(t.fs, t.account, damageTotalsFile, damage, true); err == nil {
+			t.savedDamage = damage
+		}
+	}
 	if current.DeletionCount == 0 {
-		return nil
-	}
-	file, err := t.fs.Open(health.TotalsFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = t.account.Reserve(quota.PriorityReserve, vfs.BlockSize); err != nil {
-			return err
-		}
-		err = t.account.RetryWithReserve(func() (err error) {
-			file, err = t.fs.Create(health.TotalsFile)
-			return err
-		})
-		if err != nil {
-			t.account.Release(vfs.BlockSize)
-		}
-	}
-	if err != nil {
 		return err
 	}
-	err = t.account.RetryWithReserve(func() error {
-		_, err := file.WriteAt(current.encode(), 0)
-		return err
-	})
-	return errors.Join(err, file.Close())
+	return errors.Join(err, writeTotals(t.fs, t.account, health.TotalsFile, current, false)) // It changes with every deletion.
 }
 
-// SaveTotals writes the current counts of deletions, which are otherwise saved within probeInterval.
+// SaveTotals writes the current counts of deletions and replaced copies, which are otherwise saved within probeInterval.
 func (s *Service) SaveTotals() error {
 	s.assessNode()
 	return s.totals.save()

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -26,7 +27,7 @@ func TestUnreadableLogIsComparedOnlyOnceItHasBeenRead(t *testing.T) {
 	const savedCount = 10
 	for _, loggedCount := range []int64{savedCount, 7} {
 		config, log := Config{Runtime: sched.System{}, FS: memfs.New(1)}, &fakeLog{}
-		if err := vfs.ReplaceFile(config.FS, health.TotalsFile, savedTotals{Version: totalsVersion, DeletionCount: savedCount}.encode()); err != nil {
+		if err := vfs.ReplaceFile(config.FS, health.TotalsFile, encodeTotals(savedTotals{DeletionCount: savedCount})); err != nil {
 			t.Fatal(err)
 		}
 		s := New(config, log, false)
@@ -46,6 +47,20 @@ func TestUnreclaimedBytesAreNotFreed(t *testing.T) {
 		status := api.Status{UnreclaimedBytes: step.unreclaimedBytes, Counters: api.Counters{PrunedBytes: 1000}}
 		if actual := s.totals.update(&status); actual != step.expected {
 			t.Errorf("%d of 1000 pruned bytes are freed with %d unreclaimed, expected %d", actual, step.unreclaimedBytes, step.expected)
+		}
+	}
+}
+
+func TestTotalsOfEarlierReleasesAreRead(t *testing.T) {
+	content, _ := hex.DecodeString("00000001000000000000000300000000000003e834025582") // As 216cdb68 saves 3 deletions of 1,000 bytes.
+	for length := range len(content) + 1 {
+		fs, expected := memfs.New(1), savedTotals{}
+		if length == len(content) {
+			expected = savedTotals{DeletionCount: 3, FreedBytes: 1000}
+		}
+		err := vfs.ReplaceFile(fs, health.TotalsFile, content[:length])
+		if actual := readTotals[savedTotals](fs, health.TotalsFile); err != nil || actual != expected {
+			t.Errorf("the first %d bytes give %+v and the error %v, expected %+v", length, actual, err, expected)
 		}
 	}
 }

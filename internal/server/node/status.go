@@ -48,7 +48,7 @@ func (n *Node) collectStatus() api.Status {
 	status.UnreclaimedBytes, status.PendingRewriteBytes, status.WantedCount = stored.UnreclaimedBytes, stored.PendingRewriteBytes, replicated.WantedCount
 	status.PendingWriteBytes = stored.PendingWriteBytes
 	status.Counters = api.Counters{DiskReadBytes: stored.ReadBytes, DiskWrittenBytes: stored.WrittenBytes, CompactedBytes: stored.CompactedBytes, FetchedBytes: replicated.FetchedBytes, ReconciliationBytes: replicated.ReconciliationBytes}
-	status.Counters.BatchReadBytes = stored.BatchReadBytes
+	status.Counters.BatchReadBytes, status.Counters.ReplacedCount = stored.BatchReadBytes, stored.ReplacedCount
 	status.Counters.SentBytes, status.Counters.ReceivedBytes = n.client.GetTraffic()
 	status.PeerCallCounts = n.client.GetCallCounts()
 	if n.getHandshakeCount != nil {

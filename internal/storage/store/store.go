@@ -43,6 +43,8 @@ type Stats struct {
 	// RecordCount and RecordBytes cover the indexed records, DamagedCount of which are damaged.
 	// DamagedCount also counts each of ListLosses once, until AcknowledgeLosses.
 	RecordCount, RecordBytes, DamagedCount int64
+	// ReplacedCount is the number of damaged copies that intact ones have replaced since Open.
+	ReplacedCount int64
 	// UnreclaimedBytes is the space of removed and replaced copies that is yet to return to the filesystem.
 	// The copies that a sort or merge has moved count as PendingRewriteBytes instead, until their records are removed.
 	UnreclaimedBytes int64
@@ -237,6 +239,7 @@ func (s *Store) GetStats() Stats {
 	s.catalog.Mutex.RLock()
 	defer s.catalog.Mutex.RUnlock()
 	stats.RecordCount, stats.RecordBytes, stats.DamagedCount = s.catalog.GetIndex().GetCount(), s.catalog.GetIndex().GetBytes(), s.catalog.CountDamaged()
+	stats.ReplacedCount = s.catalog.GetReplacedCount()
 	progress := s.compactor.GetProgress()
 	stats.UnreclaimedBytes, stats.PendingRewriteBytes, stats.CompactedBytes = progress.UnreclaimedBytes, progress.PendingRewriteBytes, progress.CompactedBytes
 	stats.PendingWriteBytes = s.pendingWriteBytes.Load()

@@ -43,6 +43,7 @@ type Replacer struct {
 	Config
 	replacements replacementTable
 	isReplacing  atomic.Bool
+	fetchedBytes atomic.Int64
 }
 
 // StartReplacements starts the attempts that are due, unless earlier ones are running. One task calls it. It never blocks.
@@ -58,6 +59,9 @@ func (s *Replacer) StartReplacements() {
 		})
 	}
 }
+
+// GetFetchedBytes returns the bytes of the good copies that were read from the network.
+func (s *Replacer) GetFetchedBytes() int64 { return s.fetchedBytes.Load() }
 
 // IsReplacing reports whether attempts are running.
 func (s *Replacer) IsReplacing() bool { return s.isReplacing.Load() }
@@ -168,6 +172,7 @@ func (s *Replacer) replaceCopy(key record.Key) {
 	hasSpace := s.Intake.HasSpaceFor(entry.Size)
 	if hasSpace {
 		if data, err := s.Reader.ReadForCheck(key); err == nil && s.Store.Has(key) {
+			s.fetchedBytes.Add(int64(len(data)))
 			s.Governor.Pace(qos.ClassRepair, len(data))
 			s.Store.PutRecords(quota.PriorityRepair, []record.Record{{Key: key, Data: data}})
 		}

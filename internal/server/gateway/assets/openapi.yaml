@@ -692,6 +692,8 @@ components:
               seconds_left: *count
         version: {type: string}
         freed_bytes: *count
+        replaced_count: {type: integer, minimum: 0, description: "Damaged copies that good ones have replaced, across restarts."}
+        last_replaced_at: {type: string, format: date-time}
         surplus_age_seconds: *count
         live_copy_shares: *shares
         recent_requests: *requests

@@ -73,6 +73,7 @@ type Catalog struct {
 	Mutex         sync.RWMutex
 	index         index.Index
 	damagedKeys   map[record.Key]struct{}
+	replacedCount int64
 	segments      []*Segment // ascending by id
 	lastSegmentID segment.ID
 	// areStampsChecked reports that stamps may be logged.

@@ -216,11 +216,17 @@ func (c *Catalog) CountDamaged() int64 {
 	return int64(len(c.damagedKeys))
 }
 
+// GetReplacedCount returns the number of damaged copies that intact ones have replaced since the start. The caller holds the mutex.
+func (c *Catalog) GetReplacedCount() int64 { return c.replacedCount }
+
 // IndexDurableCopies indexes entries, and discards the copies that they replace.
 func (c *Catalog) IndexDurableCopies(entries []segment.Entry) {
 	c.UpdateInBatches(len(entries), func(index int) {
 		if replaced, isReplacement := c.indexCopy(entries[index]); isReplacement {
 			c.discardCopy(replaced.Location)
+			if replaced.IsDamaged() && !entries[index].IsDamaged() {
+				c.replacedCount++
+			}
 		}
 	})
 }
