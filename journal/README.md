@@ -196,6 +196,8 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Reviews of changed code, and the tests that cover it](decisions/code-reviews.md)
 - [Splitting the large services by job](decisions/service-split.md)
 - [Splitting the store into packages](decisions/store-split.md)
+- [Replication as packages, and the code for older nodes](decisions/replication-packages.md)
+- [One tally for "saved"](decisions/receipt-tally.md)
 - [Using the product from its docs alone](decisions/usage-checks.md)
 
 ## Bugs
@@ -644,5 +646,6 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K169: `verify` accused a paused member](bugs/k169-unfetched-member-accused.md)
 - [K161: `import` trusted timestamps that do not show every write](bugs/k161-writes-without-timestamps.md)
 - [K162: three ways in which a denylist silently withheld too little](bugs/k162-denylist-without-effect.md)
+- [K173: repairs of damaged copies left no trace, and blocked cells had no cause](bugs/k173-damage-without-a-trace.md)
 - [K171: a node with a read-only access log started as healthy](bugs/k171-read-only-access-log.md)
 - [K166: a clean restart counted as a crash](bugs/k166-clean-restart-counts-as-crash.md)
