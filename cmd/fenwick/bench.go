@@ -34,6 +34,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchmarkCommand("upload", "Measure peak upload rates, and faults at 70% of the peak", addBenchUploadFlags),
 		newBenchmarkCommand("read", "Measure peak read rates, faults at 70% of the peak, a hot record and large transfers", addBenchReadFlags),
 		newBenchmarkCommand("deposit", "Time import, export, restore, check and a nightly import on many small files", addBenchDepositFlags),
+		newBenchmarkCommand("paused-deposit", "Check that the archive commands finish, and how much later, while groups stall", addBenchPausedDepositFlags),
 		newBenchmarkCommand("deep", "Crash, reconcile and prune a node with millions of records", addBenchDeepFlags),
 		newBenchmarkCommand("churn", "Run 1,000 nodes idle, and then under departures, joins and pauses", addBenchChurnFlags),
 		newBenchmarkCommand("members", "Measure one active node among 40,000 members", addBenchMembersFlags),

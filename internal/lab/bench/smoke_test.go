@@ -68,6 +68,8 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"read", Read{throughput, wave.Rates}, []string{"read_4kib_cli_per_second", "pause_read_per_second", "hot_read_per_second", "large_read_per_second"}},
 		{"deposit", Deposit{NodeCount: 8, FileCount: 300, FilesPerDirectory: 100, FileSize: 1000, LargeFileSize: 1 << 20, ChangedFraction: 0.01, Steps: DepositSteps},
 			[]string{"import_seconds", "export_seconds", "restore_seconds", "check_seconds", "parent_import_ratio", "rerun_import_ratio"}},
+		{"paused-deposit", PausedDeposit{NodeCount: 8, PausedCount: 3, FileCount: 50, MinPause: 300 * time.Millisecond, MaxPause: 600 * time.Millisecond, Workloads: []string{"put"}},
+			[]string{"put_put_unpaused_seconds", "put_restore_paused_seconds", "put_check_paused_seconds", "put_receipt_paused_seconds"}},
 		{"deep", Deep{RecordCount: 1000, SurplusCount: 200, RecordSize: 1 << 10, ScaleFactor: 2}, []string{"deletion_count", "peak_resident_mib_growth"}},
 		{"members", Members{MemberCount: 250, DepartureCount: 250, DayCount: 365, ReturnFraction: 0.5, ChurnFraction: 100, Duration: time.Second, MassFraction: 0.1, ProcessorCount: 1, Hour: 2 * time.Minute},
 			[]string{"first_table_seconds", "start_seconds", "download_mb", "churn_socket_count", "mass_summarize_calls", "private_mib", "disk_mb"}},
