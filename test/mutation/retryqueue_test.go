@@ -14,6 +14,9 @@ func init() {
 		{"an unknown gateway gets the retry timeout", detectByTest("../client", "TestPermanentFailuresEndAtOnce"), []edit{
 			{"../client/retry.go", " || !c.hasGatewayAnswered.Load()", ""},
 		}},
+		{"a slow input leaves the gateway unknown", detectByTest("cli/archive", "TestCommandOutlastsARestartBeforeItsFirstRecord"), []edit{
+			{"cli/archive/waits.go", "_ = gateway.CheckReady(ctx)", ""},
+		}},
 		{"a missing record's receipt is retried", detectByTest("../client", "TestPermanentFailuresEndAtOnce"), []edit{
 			{"../client/receipts.go", "errors.Is(outcome.Err, ErrNotFound) || ", ""},
 		}},

@@ -42,14 +42,14 @@ func (f *fixture) newBubbleClient(isDown func() bool) *client.Client {
 }
 
 func TestCommandsGoOnBesideStalledRecordsAndOutlastARestart(t *testing.T) {
-	// The files fill 3 windows, and the stalled ones outnumber the concurrent single reads.
+	// The files fill 3 windows, of which 2 have stalled ones. Those outnumber the concurrent single reads.
 	const fileCount, stalledCount, stallDuration, downDuration = 3*maxBatchCount + 100, 2 * DefaultRestoreParallelism, 10 * time.Minute, time.Minute
 	f := newFixture(t)
 	checksums := writeNumberedFiles(fileCount)
 	writeFile("manifest", checksums)
 	isStalledByKey := map[record.Key]bool{}
 	for index := range fileCount {
-		isStalledByKey[record.ComputeKey(fmt.Appendf(nil, "input/%04d", index))] = index < stalledCount
+		isStalledByKey[record.ComputeKey(fmt.Appendf(nil, "input/%04d", index))] = index%12 == 0 && index/12 < stalledCount
 	}
 	root, forced := f.importPath(t, "input", ImportOptions{}), UploadOptions{Parallelism: 8, Force: true}
 	for name, run := range map[string]func(context.Context, *client.Client, Console) error{
@@ -200,4 +200,18 @@ func TestCheckAndReceiptTakeAKey(t *testing.T) {
 	if err := check(key); err == nil {
 		t.Errorf("Check of a manifest whose name is a key printed %q, expected its missing entry", &f.stdout)
 	}
+}
+
+func TestCommandOutlastsARestartBeforeItsFirstRecord(t *testing.T) {
+	f := newFixture(t)
+	writeNumberedFiles(1)
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		c := f.newBubbleClient(func() bool { return time.Since(startedAt) >= time.Second && time.Since(startedAt) < time.Minute })
+		defer ReportWaits(t.Context(), c, io.Discard)()
+		time.Sleep(2 * time.Second) // The input is slow.
+		if err := Put(t.Context(), c, f.resetConsole(), []string{"input"}, putOptions); err != nil {
+			t.Errorf("Put returned %v, expected success after the restart", err)
+		}
+	})
 }

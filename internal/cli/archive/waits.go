@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -23,9 +25,11 @@ const (
 )
 
 // ReportWaits prints what the calls of gateway wait for, and whom, until stop is called.
+// It also contacts the gateway at once: the client waits only for one that has answered, and a slow input may delay the first request.
 func ReportWaits(ctx context.Context, gateway *client.Client, stderr io.Writer) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
+	reporter.Go(func() { _ = gateway.CheckReady(ctx) }) // The command's own requests report any failure.
 	reporter.Go(func() {
 		shownAt := map[string]time.Time{}
 		for ticks := time.Tick(waitPollInterval); ; {
@@ -57,6 +61,9 @@ func printWaits(stderr io.Writer, waits []client.Wait, shownAt map[string]time.T
 			line = "1 record is " + line
 		} else if wait.RecordCount > 1 {
 			line = fmt.Sprintf("%d records are %s", wait.RecordCount, line)
+		}
+		if requestErr, ok := errors.AsType[*url.Error](wait.Err); ok {
+			wait.Err = requestErr.Err // The URL of a batch has several kilobytes.
 		}
 		line += fmt.Sprintf(" (%v so far, retrying for up to %v more): %v",
 			time.Since(wait.Since).Round(time.Second), max(time.Until(wait.Deadline), 0).Round(time.Second), wait.Err)
