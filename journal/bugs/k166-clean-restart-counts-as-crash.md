@@ -4,7 +4,7 @@ Found by `container_restart_is_unclean.py` and `root_marker_blocks_clean_starts.
 
 | Case | Cause | Change |
 | --- | --- | --- |
-| `chown -R` | The seal was bound to the table's change time | `membership/stopped` has a third stamp, of which either it or the first must match: the inode and birth time of that file itself, and the inode, birth time, modification time and size of the table. A filesystem without birth times has the old rule. |
+| `chown -R` | The seal was bound to the table's change time | `membership/stopped` has a third stamp, of which either it or the first must match: the inode and birth time of that file itself and of its directory, and the inode, birth time, modification time and size of the table. A filesystem without birth times has the old rule. |
 | One run as root | `/dev/shm` is sticky, so root's marker could not be replaced | The new marker keeps its temporary name. A start removes every marker of its key that it may, so root's removes the user's. |
 | macOS | It has no tmpfs | The marker is in `/private/tmp/fenwick-BOOT_UUID`. This is only compiled. |
 | A new `/dev/shm` | Nothing outside the disk remains | **Unchanged.** The start logs it, with the setting that keeps the marker. |
@@ -21,7 +21,7 @@ Found by `container_restart_is_unclean.py` and `root_marker_blocks_clean_starts.
 
 ## What gets weaker
 
-A backup by hard links no longer voids the seal, and neither does its restore by a rename. That is now the case of a snapshot, which the boot marker covers.
+If the table and `stopped` are kept as hard links, and later linked back into the same `membership/`, they now count as a snapshot does, which the boot marker covers. A restored directory of hard links is still a copy.
 A release before this one reads the third stamp as a part of the second, so a start after a downgrade inherits nothing as a witness.
 
 **Tests.** `TestStopMarkerOutlastsOnlyAChangeOfOwnerOrMode`, `TestBootMarkerWorksBesideThatOfAnotherUser`, `TestRestartIsCleanAfterAChown`, `TestStartReportsALostBootMarker`.

@@ -9,6 +9,7 @@ func init() {
 	registerMutations("stopmarker", []mutation{
 		{"a chown voids the seal", detectByChange("chown"), []edit{{file, `m.originStamp != "" &&`, "false &&"}}},
 		{"a restored marker is valid", detectByChange("restore in place"), []edit{{file, "marker.Inode, marker.BirthTime, ", ""}}},
+		{"a linked marker is valid", detectByChange("restore of hard links"), []edit{{file, "directory.Inode, directory.BirthTime, ", "directory.Size&0, "}}},
 		{"a modified file is sealed", detectByChange("overwritten sealed file"), []edit{{file, ", sealed.ModificationTime", ""}}},
 		{"a replaced file is sealed", detectByChange("replaced sealed file"), []edit{{file, "sealed.Inode, sealed.BirthTime, ", ""}}},
 		{"another user's marker blocks a new one", detectByOtherUser, []edit{{file, "name = temporaryName", `name = ""`}}},

@@ -82,11 +82,13 @@ func readStamp(fileSystem vfs.FS, name string) (string, error) {
 // computeOriginStamp identifies the marker with its origin, and the unmodified file sealedName. It returns "" if the filesystem has no birth times.
 // Each start removes the marker, so one that is restored from a copy has another origin, even if the sealed file is overwritten in place.
 func computeOriginStamp(fileSystem vfs.FS, sealedName string, marker vfs.Origin) string {
-	sealed, err := fileSystem.ReadOrigin(sealedName)
-	if err != nil {
+	sealed, sealedErr := fileSystem.ReadOrigin(sealedName)
+	directory, directoryErr := fileSystem.ReadOrigin(Directory) // A backup by hard links has the same files in another directory.
+	if sealedErr != nil || directoryErr != nil {
 		return ""
 	}
-	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendln(nil, marker.Inode, marker.BirthTime, sealed.Inode, sealed.BirthTime, sealed.ModificationTime, sealed.Size)))
+	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendln(nil,
+		directory.Inode, directory.BirthTime, marker.Inode, marker.BirthTime, sealed.Inode, sealed.BirthTime, sealed.ModificationTime, sealed.Size)))
 }
 
 // prepareOriginStamp creates the temporary file that vfs.ReplaceFile will fill and rename, because the marker's content depends on its origin.

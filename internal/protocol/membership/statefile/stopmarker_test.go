@@ -23,6 +23,8 @@ func TestStopMarkerOutlastsOnlyAChangeOfOwnerOrMode(t *testing.T) {
 		{"untouched", "true", true},
 		{"chown", "chown -R $(id -u) node && chmod -R go-rwx node", true},
 		{"copy", backUp + "rm -r node && cp -Rp backup node", false},
+		{"backup by hard links", "cp -Rl node backup", true},
+		{"restore of hard links", "cp -Rl node backup && rm -r node && mv backup node", false},
 		{"restore in place", backUp + start + "cp -Rp backup/. node", false},
 		{"overwritten sealed file", "cat node/first-start > copy && cat copy > node/first-start && touch node/first-start", false},
 		{"replaced sealed file", backUp + "mv backup/first-start node", false},
