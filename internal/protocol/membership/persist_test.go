@@ -49,10 +49,17 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 
 // TestSavedChangesSurviveAFaultAtEveryOperation copies the disk after a power loss before each operation, and fails one operation per run.
 func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
-	const stepCount, memberCount = 12, 3
+	t.Run("without a base", func(t *testing.T) { checkFaultAtEveryOperation(t, 12, 0) })
+	t.Run("with compactions", func(t *testing.T) { checkFaultAtEveryOperation(t, 7, 3) })
+}
+
+func checkFaultAtEveryOperation(t *testing.T, stepCount, minBaseCount int) {
+	const memberCount = 3
 	for failedIndex, operationCount := 0, 1; failedIndex < operationCount; failedIndex++ {
 		disk := memfs.New(uint64(failedIndex))
-		service, savedStep := newIdleService(t, newIdleConfigOn(t, disk)), 0
+		config := newIdleConfigOn(t, disk)
+		config.MinBaseCount = minBaseCount
+		service, savedStep := newIdleService(t, config), 0
 		checkRecovery := func() {
 			crashed := disk.Clone()
 			crashed.Crash()
