@@ -140,7 +140,9 @@ func TestDamagedBaseLosesTheTableUnlessItIsTheFounders(t *testing.T) {
 	for name, damage := range baseDamages {
 		for newcomerCount, expected := range map[int]lifecycle.TableState{3: lifecycle.TableEstablished, 200: lifecycle.TableLost} {
 			disk := memfs.New(1)
-			damage(disk, saveEstablishedTable(t, newIdleService(t, newIdleFounders(t, disk)), disk, newcomerCount))
+			first := newIdleService(t, newIdleFounders(t, disk))
+			saveEstablishedTable(t, first, disk, newcomerCount-1)
+			damage(disk, saveEstablishedTable(t, first, disk, newcomerCount)) // The table file has the last newcomer.
 			service, expectedCount := newIdleService(t, newIdleFounders(t, disk)), 100
 			if expected == lifecycle.TableEstablished {
 				expectedCount += newcomerCount
