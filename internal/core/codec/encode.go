@@ -10,13 +10,19 @@ import (
 	"sync"
 )
 
+// maxPooledBytes exceeds a page of member records. A pool that is in constant use never frees a larger buffer.
+const maxPooledBytes = 1 << 20
+
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Encode returns the bytes that cbor.Marshal would, which is slower: see journal/decisions/simulator-speed.md.
 func Encode[Value any](value *Value) []byte {
 	buffer := encodeBuffers.Get().(*[]byte)
-	defer encodeBuffers.Put(buffer)
 	*buffer = appendValue((*buffer)[:0], reflect.ValueOf(value).Elem(), getLayout(reflect.TypeFor[Value]()))
+	if cap(*buffer) > maxPooledBytes {
+		return *buffer
+	}
+	defer encodeBuffers.Put(buffer)
 	return bytes.Clone(*buffer)
 }
 

@@ -27,12 +27,12 @@ import (
 	"iter"
 	"math/bits"
 	"runtime"
-	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/core/uniformsearch"
 )
 
 const magic = "fenwick base v1\n"
@@ -264,7 +264,7 @@ func (t lookupTable) getSlot(index int) int {
 }
 
 func (t lookupTable) searchKey(key uint64) int {
-	return sort.Search(t.countEntries(), func(index int) bool { return t.getKey(index) >= key })
+	return uniformsearch.FindFirst(t.countEntries(), key, func(index int) bool { return t.getKey(index) >= key })
 }
 
 // yieldSlots yields the slots with key, and returns false if yield does.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/core/uniformsearch"
 )
 
 const (
@@ -168,7 +168,7 @@ func (x *FlatIndex) GetPosition(slot int) Position {
 // FindSlot is slices.BinarySearch for position.
 func (x *FlatIndex) FindSlot(position Position) (slot int, found bool) {
 	leading := binary.BigEndian.Uint64(position[:])
-	slot = sort.Search(x.memberCount, func(slot int) bool {
+	slot = uniformsearch.FindFirst(x.memberCount, leading, func(slot int) bool {
 		other := x.positions[positionSize*slot:][:positionSize]
 		otherLeading := binary.BigEndian.Uint64(other)
 		return otherLeading > leading || otherLeading == leading && bytes.Compare(other, position[:]) >= 0

@@ -3,9 +3,9 @@ package placement
 import (
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/core/pagedarray"
+	"github.com/fenwick-commons/fenwick/internal/core/uniformsearch"
 )
 
 // positionIndex is the immutable order of a set of members on every ring: those of a FlatIndex, and the ones that were added later.
@@ -256,8 +256,8 @@ func (o *ringOrder) findSuccessor(point uint256) int {
 		other := o.getSlotPrefix(slot)
 		return other > prefix || other == prefix && !o.getSlotPoint(slot).isLess(point)
 	}
-	flatRank := sort.Search(o.flatCount, func(flatRank int) bool { return isAtOrAfter(o.getFlatSlot(flatRank)) })
-	return flatRank + sort.Search(len(o.added), func(index int) bool {
+	flatRank := uniformsearch.FindFirst(o.flatCount, point.w3, func(flatRank int) bool { return isAtOrAfter(o.getFlatSlot(flatRank)) })
+	return flatRank + uniformsearch.FindFirst(len(o.added), point.w3, func(index int) bool {
 		// Only the added members in the same gap of the flat ones need their points.
 		entryFlatRank := int(o.added[index].rank) - index
 		return entryFlatRank > flatRank || entryFlatRank == flatRank && isAtOrAfter(o.added[index].slot)

@@ -34,7 +34,7 @@ type Ring struct {
 	index *positionIndex
 	// roles and reaches are by slot. Only a member with RoleLimited has a reach.
 	roles      pagedarray.Array[Role]
-	reaches    pagedarray.Array[record.RangeSet]
+	reaches    pagedarray.Array[*record.RangeSet]
 	roleCounts [roleCount]int
 	// The holders are the members with unlimitedRoles or limitedRoles.
 	unlimitedRoles, limitedRoles roleSet

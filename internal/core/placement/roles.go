@@ -55,7 +55,7 @@ func newEmptyRing(index *positionIndex) *Ring {
 type ringEditor struct {
 	ring    Ring
 	roles   pagedarray.Editor[Role]
-	reaches pagedarray.Editor[record.RangeSet]
+	reaches pagedarray.Editor[*record.RangeSet]
 }
 
 func (r *Ring) edit() *ringEditor {
@@ -65,7 +65,7 @@ func (r *Ring) edit() *ringEditor {
 func (e *ringEditor) setRole(slot uint32, role Role, reach record.RangeSet) {
 	previous := e.roles.Get(int(slot))
 	if role == RoleLimited {
-		e.reaches.Set(int(slot), reach)
+		e.reaches.Set(int(slot), new(reach))
 	} else if previous == RoleLimited {
 		e.reaches.Set(int(slot), nil)
 	}
@@ -115,7 +115,11 @@ func (r *Ring) rebuildIndex(changes []RoleChange) *Ring {
 	members = append(members, changes...)
 	for slot := range uint32(r.index.countMembers()) {
 		if role := r.getRole(slot); role != RoleNone {
-			members = append(members, RoleChange{Holder{r.index.getPosition(slot), r.index.getPrefixes(slot), r.reaches.Get(int(slot))}, role})
+			member := RoleChange{Holder{Position: r.index.getPosition(slot), Prefixes: r.index.getPrefixes(slot)}, role}
+			if role == RoleLimited {
+				member.Reach = *r.reaches.Get(int(slot))
+			}
+			members = append(members, member)
 		}
 	}
 	slices.SortStableFunc(members, func(a, b RoleChange) int { return a.Position.Compare(b.Position) })
@@ -199,7 +203,7 @@ func (r *Ring) isUnlimited(slot uint32) bool { return r.unlimitedRoles.contains(
 // getReach returns nil unless the member at slot is a holder with a limited reach.
 func (r *Ring) getReach(slot uint32) record.RangeSet {
 	if r.limitedRoles.contains(r.getRole(slot)) {
-		return r.reaches.Get(int(slot))
+		return *r.reaches.Get(int(slot))
 	}
 	return nil
 }

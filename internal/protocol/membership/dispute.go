@@ -162,10 +162,10 @@ func (r *disputeResolver) checkEviction(evicted, known *identity.Member) error {
 	localState := r.publisher.GetLocalState()
 	signers, voteCount := localState.ListPossibleSigners(evicted.Position()), 0
 	message := evicted.BuildEvictionMessage(r.network.Authority)
-	size := len(localState.ListPanel(evicted.Position()))
+	size := localState.CountPanel(evicted.Position())
 	for _, vote := range evicted.Evictions {
-		index := slices.IndexFunc(signers, func(signer *identity.Member) bool { return signer.Position() == vote.Signer })
-		if index >= 0 && signers[index].Certificate.PublicKey.Verify(message, vote.Signature) {
+		index := slices.Index(signers, vote.Signer)
+		if index >= 0 && localState.GetMember(vote.Signer).Certificate.PublicKey.Verify(message, vote.Signature) {
 			signers, voteCount = slices.Delete(signers, index, index+1), voteCount+1
 		}
 		if memberview.IsEvictionQuorum(voteCount, size) {

@@ -202,7 +202,15 @@ func (v *View) ListPanel(subject placement.Position) []*identity.Member {
 	return v.findPanel(subject, 1)
 }
 
-// ListPossibleSigners returns the members whose votes may count towards an eviction of subject.
-func (v *View) ListPossibleSigners(subject placement.Position) []*identity.Member {
-	return v.findPanel(subject, panelSlack)
+// ListPossibleSigners returns the members whose votes may count towards an eviction of subject, in a slice that the caller owns.
+func (v *View) ListPossibleSigners(subject placement.Position) []placement.Position {
+	return v.findPanelPositions(subject, panelSlack)
+}
+
+// CountPanel returns the length of ListPanel.
+func (v *View) CountPanel(subject placement.Position) int {
+	if v.ActiveCount > quorum.PanelSize {
+		return quorum.PanelSize
+	}
+	return len(v.findPanelPositions(subject, 1))
 }

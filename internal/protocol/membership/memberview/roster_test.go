@@ -42,7 +42,7 @@ func compareWithOracle(t *testing.T, random *rand.Rand, change *Change, members 
 		"ListOtherActive":      {view.ListOtherActive(), oracle.ListOtherActive()},
 		"ListPanel":            {view.ListPanel(subject), oracle.findPanel(subject, 1)},
 		"own panel":            {view.ListPanel(view.Self.Position()), oracle.findPanel(view.Self.Position(), 1)},
-		"ListPossibleSigners":  {view.ListPossibleSigners(subject), oracle.findPanel(subject, panelSlack)},
+		"ListPossibleSigners":  {view.GetMembers(view.ListPossibleSigners(subject)), oracle.findPanel(subject, panelSlack)},
 		"ListAffected":         {view.ListAffected(some), oracle.ListAffected(some)},
 		"ListAffectingJoiners": {view.ListAffectingJoiners(), oracle.ListAffectingJoiners()},
 		"ListNeighbors":        {view.ListNeighbors(subject, 3), oracle.ListNeighbors(subject, 3)},
@@ -58,6 +58,7 @@ func compareWithOracle(t *testing.T, random *rand.Rand, change *Change, members 
 	wasActive := func(member identity.Summary) bool { return member.State == identity.StateActive }
 	for name, results := range map[string][2]any{
 		"counts":              {[]int{view.MemberCount, view.ActiveCount, view.JoiningCount}, []int{len(oracle.Members), oracle.ActiveCount, oracle.JoiningCount}},
+		"CountPanel":          {view.CountPanel(subject), len(oracle.findPanel(subject, 1))},
 		"census":              {view.roster.census, census},
 		"Ring":                {listCells(view.Ring, keys), listCells(oracle.Ring, keys)},
 		"PresentRing":         {listCells(view.PresentRing, keys), listCells(oracle.PresentRing, keys)},
