@@ -2,6 +2,7 @@ package memberbase
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -74,6 +75,28 @@ func TestFoundersBaseIsAFunctionOfItsRecords(t *testing.T) {
 	rand.Shuffle(len(founders), func(a, b int) { founders[a], founders[b] = founders[b], founders[a] })
 	if actual := ComputeHash(encodeFounders(t, 32, founders)); actual.String() != expected {
 		t.Errorf("the base has hash %s, expected %s", actual, expected)
+	}
+}
+
+func TestCopiedRecordsGiveTheSameBase(t *testing.T) {
+	members := createMembers(100, 4)
+	content := encodeFounders(t, 4, members[:90])
+	source, err := Open(content, ComputeHash(content), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, addedCount := range []int{0, 10, 20} { // The builder is told of too few, all and too many.
+		builder := NewSuccessorBuilder(source, addedCount)
+		for slot := range members {
+			if slot < source.Len() {
+				err = errors.Join(err, builder.CopyMember(slot))
+			} else {
+				err = errors.Join(err, builder.AddMember(&members[slot], 0))
+			}
+		}
+		if err != nil || !bytes.Equal(builder.Encode(), encodeFounders(t, 4, members)) {
+			t.Errorf("with addedCount = %d, the base differs from a new one, with error %v", addedCount, err)
+		}
 	}
 }
 

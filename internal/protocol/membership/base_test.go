@@ -209,6 +209,24 @@ func TestChangesAreSavedWithoutSpaceForABase(t *testing.T) {
 	}
 }
 
+func TestSmallOverlayIsCompactedOnlyWhileTheTableIsQuiet(t *testing.T) {
+	disk := memfs.New(1)
+	config := newIdleFounders(t, disk)
+	service, clock := newIdleService(t, config), config.Runtime.(*steppedRuntime)
+	path := saveEstablishedTable(t, service, disk, 3900)
+	for _, step := range []struct {
+		newcomerCount int
+		elapsed       time.Duration
+		isCompacted   bool
+	}{{4100, time.Minute, false}, {4500, 10 * time.Second, false}, {4500, time.Second, false}, {4500, time.Minute, true}, {5700, time.Second, true}} {
+		previous := path
+		clock.now = clock.now.Add(step.elapsed)
+		if path = saveEstablishedTable(t, service, disk, step.newcomerCount); (path != previous) != step.isCompacted {
+			t.Errorf("%+v: the base has changed: %v", step, path != previous)
+		}
+	}
+}
+
 // startTestNetworkWithBases gives every table a base, and a new one once 3 of its records have changed.
 func startTestNetworkWithBases(t *testing.T, memberCount int) *testNetwork {
 	n := newTestNetwork(t, placement.SpreadPositions(memberCount))

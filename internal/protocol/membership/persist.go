@@ -181,10 +181,10 @@ func (p *statePersister) TakeChanges(hasEveryMember bool) statefile.State {
 }
 
 // BeginCompaction implements statestore.Source.
-func (p *statePersister) BeginCompaction(minCount int) *membertable.Compaction {
+func (p *statePersister) BeginCompaction(isDue func(base *memberbase.Base, overlayCount int) bool) *membertable.Compaction {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.directory.table.IsCompactionDue(minCount) {
+	if !isDue(p.directory.table.GetBase(), p.directory.table.CountOverlay()) {
 		return nil
 	}
 	return p.directory.table.BeginCompaction()

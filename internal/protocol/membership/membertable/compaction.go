@@ -11,9 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
-// baseToOverlayRatio lets a tenth of the members return during hours of ordinary churn, while the nodes of a machine still share the founders' base.
-const baseToOverlayRatio = 4
-
 // AdoptBase gives an empty table the records of base, as if it had stored them at now. It decodes none of them.
 func (t *Table) AdoptBase(base *memberbase.Base, now sched.Instant, wallTime time.Time) {
 	t.records, t.adoptedAt, t.adoptionTime = snapshotEditor{base: newInternedBase(base, t.records.base)}, now, wallTime
@@ -48,11 +45,6 @@ func (t *Table) GetBase() *memberbase.Base { return t.records.base.Base }
 // CountOverlay returns the number of positions at which the table differs from its base.
 func (t *Table) CountOverlay() int { return len(t.entries) + len(t.removedFromBase) }
 
-// IsCompactionDue reports whether the overlay has at least minCount records, and has become large beside the base.
-func (t *Table) IsCompactionDue(minCount int) bool {
-	return t.CountOverlay() >= max(minCount, t.GetBase().Len()/baseToOverlayRatio)
-}
-
 // Compaction turns the records of a table at one time into its next base.
 type Compaction struct {
 	snapshot Snapshot
@@ -71,13 +63,12 @@ func (t *Table) BeginCompaction() *Compaction {
 
 // EncodeBase returns the content of the next base. It does not use the table, and so needs no lock.
 func (c *Compaction) EncodeBase() (content []byte, err error) {
-	base := c.snapshot.base
-	builder := memberbase.NewBuilder(base.GetIndex().GetRingCount())
+	builder := memberbase.NewSuccessorBuilder(c.snapshot.GetBase(), len(c.storedAtUnix))
 	c.snapshot.yieldRows(cursor{}, c.snapshot.getEnd(), 1, func(next row) bool {
 		if next.member != nil {
 			err = builder.AddMember(next.member, c.storedAtUnix[next.member])
 		} else {
-			err = builder.AddMember(decodeMember(base.Base, next.slot), base.GetStoredAtUnix(next.slot))
+			err = builder.CopyMember(next.slot)
 		}
 		return err == nil
 	})

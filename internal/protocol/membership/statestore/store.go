@@ -37,8 +37,6 @@ const (
 	logBytesPerBaseRecord              = 64
 	// A rewrite frees the blocks of a log that one large entry has made longer than maxReusedLogBytes.
 	maxReusedLogBytes = maxLogLimitBytes * 3 / 2
-	// compactionRetryDelay follows a failure to save a base. Each attempt encodes the whole table.
-	compactionRetryDelay = 10 * time.Minute
 	// maxUnsavedChangeCount changes do not wait for the periodic save. The ballast covers only saved members, and the filesystem may fill meanwhile.
 	maxUnsavedChangeCount = 256
 )
@@ -48,8 +46,8 @@ type Source interface {
 	// TakeChanges returns the state with every member that is not in the base, or with those that changed since the previous call.
 	TakeChanges(hasEveryMember bool) statefile.State
 	ListVotes() []lease.MemberID
-	// BeginCompaction returns nil unless membertable.Table.IsCompactionDue(minCount).
-	BeginCompaction(minCount int) *membertable.Compaction
+	// BeginCompaction returns nil unless isDue is true for the table.
+	BeginCompaction(isDue func(base *memberbase.Base, overlayCount int) bool) *membertable.Compaction
 	FinishCompaction(compaction *membertable.Compaction, next *memberbase.Base)
 }
 
@@ -84,9 +82,9 @@ type Store struct {
 	mutex                              sched.Mutex // protects the fields up to attemptedAt
 	TableFile, LogFile, FirstStartFile *statefile.File
 	bases                              baseFiles
-	// baseCount is the number of records in the base that TableFile names. No compaction begins before compactAt.
-	baseCount int
-	compactAt sched.Instant
+	// baseCount is the number of records in the base that TableFile names.
+	baseCount   int
+	compactions compactionSchedule
 	// generation is that of the table file, or zero while the log may not be appended to.
 	generation uint64
 	// obsoleteFiles are removed once the table file has their content.
@@ -316,29 +314,6 @@ func (s *Store) saveState(shouldRewrite bool, unpublished ...membertable.SavedMe
 		}
 	}
 	return nil
-}
-
-// compactIfDue reports whether it has given the table a new base, which the table file does not name yet. The caller holds mutex.
-func (s *Store) compactIfDue() bool {
-	if s.runtime.Now() < s.compactAt {
-		return false
-	}
-	compaction := s.source.BeginCompaction(s.bases.minCount)
-	if compaction == nil {
-		return false
-	}
-	content, err := compaction.EncodeBase()
-	var next *memberbase.Base
-	if err == nil {
-		next, err = s.bases.saveBase(content)
-	}
-	if err != nil {
-		s.logger.Warn("cannot compact the member table", "error", err)
-		s.compactAt = s.runtime.Now().Add(compactionRetryDelay)
-		return false
-	}
-	s.source.FinishCompaction(compaction, next)
-	return true
 }
 
 // finishSave follows the save of state, which has changeCount changes. The caller holds mutex.
