@@ -60,7 +60,7 @@ func (c *testCluster) readKeyColumn(name string) (keys []record.Key) {
 
 func TestUpgradeFromRelease(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"edc7aa7", "42cce5c", "a6acd1e"} {
+	for _, release := range []string{"edc7aa7", "42cce5c", "a6acd1e", "aa26e3ce", "216cdb68"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			cluster := openReleaseArchive(t, release)
