@@ -97,19 +97,6 @@ type Gossip struct {
 	IsActivationUnconfirmed bool
 }
 
-// CompareMembers has the sender's digest of each bucket.
-type CompareMembers struct {
-	_       struct{} `cbor:",toarray"`
-	Digests [BucketCount]Version
-}
-
-// CompareMembersReply lists the buckets that differ, and the replier's versions in them.
-type CompareMembersReply struct {
-	_        struct{} `cbor:",toarray"`
-	Buckets  []uint8
-	Versions []Version
-}
-
 // Evict asks for an eviction vote. Sent to the member at Position, it reports that some tables have that eviction.
 type Evict struct {
 	_           struct{} `cbor:",toarray"`

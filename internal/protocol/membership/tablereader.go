@@ -31,9 +31,8 @@ func (d *memberDirectory) ComputeTableDigest() wire.Version {
 // handleCompareMembers answers wire.MethodCompareMembers.
 func (d *memberDirectory) handleCompareMembers(request *wire.CompareMembers) transport.Message {
 	d.mutex.RLock()
-	reply := d.table.CompareMembers(request)
-	d.mutex.RUnlock()
-	return wire.Encode(wire.StatusOK, &reply)
+	defer d.mutex.RUnlock()
+	return d.table.HandleCompareMembers(request)
 }
 
 // FindByVersion returns the record or the tombstone with version, or one that has recently superseded it, or nil.
@@ -57,15 +56,10 @@ func (d *memberDirectory) handleCompareTombstones(request *wire.CompareTombstone
 	return d.table.HandleCompareTombstones(request, hasSupport)
 }
 
-func (d *memberDirectory) ListUnshared(buckets []uint8, isShared map[wire.Version]bool) (members []*identity.Member) {
+func (d *memberDirectory) AppendVersions(versions []wire.Version, bucket uint8) []wire.Version {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	for _, version := range d.table.ListVersions(buckets) {
-		if !isShared[version] {
-			members = append(members, d.table.FindVersion(version))
-		}
-	}
-	return members
+	return d.table.AppendVersions(versions, bucket)
 }
 
 func (d *memberDirectory) SelectMissing(versions []wire.Version) (missing []wire.Version, successors []*identity.Member) {

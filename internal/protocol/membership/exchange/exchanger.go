@@ -20,17 +20,16 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/versiontree"
 )
 
 // Table is the member table. Its methods are safe for concurrent use, and return nil for a record that it lacks.
 type Table interface {
+	versiontree.Table
 	FindMember(placement.Position) *identity.Member
 	// FindByVersion returns the record with a version, or one that has recently superseded it.
 	FindByVersion(wire.Version) *identity.Member
 	ListMembers() []*identity.Member
-	GetDigests() [wire.BucketCount]wire.Version
-	// ListUnshared returns the records of buckets, other than tombstones, whose versions are not in isShared.
-	ListUnshared(buckets []uint8, isShared map[wire.Version]bool) []*identity.Member
 	// SelectMissing removes the versions of the table from versions, and those that it supersedes, whose successors it returns.
 	SelectMissing(versions []wire.Version) (missing []wire.Version, successors []*identity.Member)
 }

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -12,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/versiontree"
 )
 
 const (
@@ -35,17 +37,20 @@ type exchangeRun struct {
 
 // exchangeRecords is ExchangeTables, and also returns the evictions from peer whose members are still present in the table.
 func (e *Exchanger) exchangeRecords(peer *identity.Member) (disputed []*identity.Member, isComplete bool) {
-	request := wire.Encode(wire.MethodCompareMembers, &wire.CompareMembers{Digests: e.table.GetDigests()})
-	difference, _ := rpc.Decode[wire.CompareMembersReply](e.client.Call(peer, transport.ClassControl, request, memberrpc.Timeout))
-	if difference == nil || len(difference.Buckets) > wire.BucketCount {
+	difference, isCompared := versiontree.Compare(e.table, func(request *wire.CompareMembers) *wire.CompareMembersReply {
+		reply, _ := rpc.Decode[wire.CompareMembersReply](e.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodCompareMembers, request), memberrpc.Timeout))
+		return reply
+	})
+	if !isCompared {
 		return nil, false
 	}
-	run := exchangeRun{Exchanger: e, peer: peer, isShared: make(map[wire.Version]bool, len(difference.Versions))}
-	for _, version := range difference.Versions {
-		run.isShared[version] = true
+	run := exchangeRun{Exchanger: e, peer: peer, isShared: difference.PeerVersions}
+	for _, version := range difference.OwnVersions {
+		if known := e.table.FindByVersion(version); known != nil {
+			run.outgoing = append(run.outgoing, known)
+		}
 	}
-	run.outgoing = e.table.ListUnshared(difference.Buckets, run.isShared)
-	missing := run.selectMissing(slices.Compact(slices.Sorted(slices.Values(difference.Versions))))
+	missing := run.selectMissing(slices.Sorted(maps.Keys(difference.PeerVersions)))
 	if len(missing) > memberrpc.PageSize {
 		newer, isDownloaded := e.downloadRecords(peer, slices.Clone(missing))
 		if !isDownloaded {

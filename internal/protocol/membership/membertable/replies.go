@@ -1,12 +1,11 @@
 package membertable
 
 import (
-	"slices"
-
 	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/versiontree"
 )
 
 // This file has a table's side of the comparisons that peers request.
@@ -19,15 +18,12 @@ func (t *Table) ComputeDigest() (digest wire.Version) {
 	return digest
 }
 
-// CompareMembers returns the buckets whose digests differ from those of request, and their versions.
-func (t *Table) CompareMembers(request *wire.CompareMembers) (reply wire.CompareMembersReply) {
-	for bucket, digest := range t.Digests {
-		if digest == request.Digests[bucket] {
-			continue
-		}
-		reply.Buckets, reply.Versions = append(reply.Buckets, uint8(bucket)), t.AppendVersions(reply.Versions, uint8(bucket))
+// HandleCompareMembers answers wire.MethodCompareMembers.
+func (t *Table) HandleCompareMembers(request *wire.CompareMembers) transport.Message {
+	if reply := versiontree.AnswerComparison(t, &t.Digests, request); reply != nil {
+		return wire.Encode(wire.StatusOK, reply)
 	}
-	return reply
+	return wire.StatusMalformed.NewReply()
 }
 
 // compareTombstones answers a request for a prefix. depth is below MaxPrefixDepth.
@@ -96,16 +92,6 @@ func (t *Table) AppendVersions(versions []wire.Version, bucket uint8) []wire.Ver
 	}
 	for _, known := range later {
 		versions = append(versions, known.Version)
-	}
-	return versions
-}
-
-// ListVersions returns the versions of those of buckets that are below wire.BucketCount, in the order of CompareMembers.
-func (t *Table) ListVersions(buckets []uint8) (versions []wire.Version) {
-	for bucket := range uint8(wire.BucketCount) {
-		if slices.Contains(buckets, bucket) {
-			versions = t.AppendVersions(versions, bucket)
-		}
 	}
 	return versions
 }

@@ -97,9 +97,7 @@ func (s *SharedTable) HandleRequest(replier *identity.Member, request transport.
 	case wire.MethodConfirmRetirement:
 		return wire.Handle(request, func(header *wire.ConfirmRetirement) transport.Message { return s.table.ConfirmRetirement(header, true) })
 	case wire.MethodCompareMembers:
-		return wire.Handle(request, func(header *wire.CompareMembers) transport.Message {
-			return wire.Encode(wire.StatusOK, new(s.table.CompareMembers(header)))
-		})
+		return wire.Handle(request, s.table.HandleCompareMembers)
 	case wire.MethodCompareTombstones:
 		return wire.Handle(request, func(request *wire.CompareTombstones) transport.Message {
 			return s.table.HandleCompareTombstones(request, false)
