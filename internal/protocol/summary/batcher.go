@@ -26,8 +26,6 @@ const (
 	summaryGatherDelay = time.Millisecond
 	// maxGatherDelay bounds the wait for the reply to the previous request. The slower a member answers, the fewer and larger are its requests.
 	maxGatherDelay = 500 * time.Millisecond
-	// syncSpacingFactor times the congestion is the least time between two exchanges of tables.
-	syncSpacingFactor = 4
 )
 
 // Result is the outcome of one query.
@@ -53,9 +51,8 @@ type Batcher struct {
 	GetCongestion func() time.Duration
 	// AdmitRequest blocks until the member may be sent a request. See requestWindow.
 	AdmitRequest func(member *identity.Member, countQueries func() int) (release func())
-	// syncTable starts a comparison of the member tables.
+	// syncTable requests an exchange of the member tables.
 	syncTable      func(*identity.Member)
-	nextSyncAt     atomic.Int64 // a sched.Instant
 	exchangedBytes atomic.Int64
 
 	mutex sync.Mutex // protects pending
@@ -72,7 +69,7 @@ func NewBatcher(runtime sched.Runtime, client *rpc.Client, members *membership.S
 			client.Yield(member, qos.MaxStartWait)
 			return window.admitRequest(client.GetIdleRoundTrip(member), countQueries)
 		},
-		syncTable: func(member *identity.Member) { members.SyncTable(member) },
+		syncTable: members.RequestSync,
 	}
 	b.Call = func(member *identity.Member, request transport.Message) rpc.Reply {
 		reply := client.Call(member, transport.ClassRepair, request, Timeout)
@@ -164,9 +161,7 @@ func (b *Batcher) sendBatch(member *identity.Member, batch []pendingQuery) {
 		}
 		pending.deliver(result)
 	}
-	// During a congestion most members disagree for a while, and one exchange brings the same records as all.
-	if now := b.Runtime.Now(); hasDisagreed && now >= sched.Instant(b.nextSyncAt.Load()) {
-		b.nextSyncAt.Store(int64(now.Add(syncSpacingFactor * b.GetCongestion())))
+	if hasDisagreed {
 		b.syncTable(member)
 	}
 }

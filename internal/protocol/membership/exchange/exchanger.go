@@ -56,6 +56,7 @@ type Exchanger struct {
 	// downloadMutex keeps exchanges with several peers from fetching the same records.
 	downloadMutex sched.Mutex
 	claims        fetchClaims
+	requests      syncRequests
 
 	exchangesMutex sync.Mutex // protects exchanges
 	// exchanges has, for each exchange of tables in progress, the tasks that wait for it.
