@@ -52,6 +52,13 @@ func (c *Client) Yield(peer *identity.Member, timeout time.Duration) {
 	governor.YieldBeforeStart(requestCount, timeout)
 }
 
+// YieldBeforeWork is Yield for local background work that takes about as long as requestCount small requests.
+func (c *Client) YieldBeforeWork(requestCount int, timeout time.Duration) {
+	if governor := c.governor.Load(); governor != nil {
+		governor.YieldBeforeStart(requestCount, timeout)
+	}
+}
+
 func (c *Client) yieldBeforeHandler(method wire.Method) {
 	if governor := c.governor.Load(); governor != nil && getYieldPolicy(method).shouldHandlerYield {
 		governor.YieldBeforeHandler()

@@ -95,6 +95,12 @@ type Gossip struct {
 	// Unconfirmed and IsActivationUnconfirmed, in the reply to such a request, are those of the replier's membership.LocalState.
 	Unconfirmed             record.RangeSet
 	IsActivationUnconfirmed bool
+	// AcceptsChanges reports that the sender takes Changes for the records that it requests. A node of 216cdb68 never sets it.
+	AcceptsChanges bool
+	// Changes has further records. The reply to a push has in Requested those that the replier needs whole.
+	Changes []MemberChange
+	// IsRelay, in a push, allows the receiver to store the distant ones among Changes with its next batch.
+	IsRelay bool
 }
 
 // Evict asks for an eviction vote. Sent to the member at Position, it reports that some tables have that eviction.

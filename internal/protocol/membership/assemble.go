@@ -55,7 +55,7 @@ func assembleService(config Config) *Service {
 	handOver := revoked.NewHandOver(node.client, exchanger, directory, peerNode, config.Key)
 	pushes := &pushHandler{
 		nodeContext: node, state: state, directory: directory, publisher: publisher, views: views, merger: merger, sealer: sealer,
-		exchanger: exchanger, handOver: handOver,
+		gossip: spreader, exchanger: exchanger, handOver: handOver,
 	}
 	*directory = memberDirectory{nodeContext: node, state: state, table: membertable.New(0, config.Network.GetRingCount()), isFounder: indexFounders(config)}
 	*publisher = localStatePublisher{

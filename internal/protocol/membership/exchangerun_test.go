@@ -47,9 +47,9 @@ func startLaggingNetwork(t *testing.T, latestState identity.State) *laggingNetwo
 		if gossip, err := wire.Decode[wire.Gossip](packet.Message); method != wire.MethodGossip || err != nil || packet.IsDropped {
 			return
 		} else if packet.To == n.keys[0] {
-			n.receivedCount += len(gossip.Members)
+			n.receivedCount += len(gossip.Members) + len(gossip.Changes)
 		} else if packet.From == n.keys[0] {
-			n.sentCount += len(gossip.Members)
+			n.sentCount += len(gossip.Members) + len(gossip.Changes)
 		}
 	}
 	return n

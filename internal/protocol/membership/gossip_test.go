@@ -25,7 +25,7 @@ func TestRelayedRecordReachesEachMemberAboutOnce(t *testing.T) {
 		method := wire.Method(cmp.Or(packet.Request, packet).Message.Kind)
 		packet.IsDropped = method == wire.MethodCompareMembers
 		if gossip, err := wire.Decode[wire.Gossip](packet.Message); method == wire.MethodGossip && err == nil {
-			sentBytes, messageCount, copyCount = sentBytes+len(packet.Message.Header), messageCount+1, copyCount+len(gossip.Members)
+			sentBytes, messageCount, copyCount = sentBytes+len(packet.Message.Header), messageCount+1, copyCount+len(gossip.Members)+len(gossip.Changes)
 		}
 	}
 	for index := range recordCount { // These members do not run, so they are adjacent, and separate only one pair of neighbors.

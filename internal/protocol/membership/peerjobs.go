@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -45,6 +46,14 @@ func (n *peerJobNode) ListRevokedPositions() []placement.Position {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return slices.Clone(n.grants.revocations.positions)
+}
+
+func (n *peerJobNode) GetViewInterval() time.Duration {
+	return max(n.views.getViewDelay(), n.views.getViewInterval())
+}
+
+func (n *peerJobNode) MergeRelayed(members []identity.Member) {
+	_, _ = n.merger.merge(members, originPushed, nil) // An invalid record is ignored.
 }
 
 func (n *peerJobNode) MergePulled(members []identity.Member, peer *identity.Member) []identity.Member {

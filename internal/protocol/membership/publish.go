@@ -179,7 +179,11 @@ func (b *viewBuilder) scheduleView(dueAt sched.Instant) {
 
 // getNextViewAt returns the time from which a pushed arrival is published. The caller holds mutex.
 func (b *viewBuilder) getNextViewAt() sched.Instant {
-	return b.publishedAt.Add(min(time.Duration(b.publisher.GetLocalState().MemberCount)*viewIntervalPerMember, maxViewInterval))
+	return b.publishedAt.Add(b.getViewInterval())
+}
+
+func (b *viewBuilder) getViewInterval() time.Duration {
+	return min(time.Duration(b.publisher.GetLocalState().MemberCount)*viewIntervalPerMember, maxViewInterval)
 }
 
 // noteDeparture makes the next view account for member, which has just been stored, if it is evicted, revoked or leaving. The caller holds mutex.

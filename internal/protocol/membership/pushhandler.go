@@ -5,6 +5,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
@@ -20,23 +21,29 @@ type pushHandler struct {
 	views     *viewBuilder
 	merger    *recordMerger
 	sealer    *Sealer
+	gossip    *gossip.Spreader
 	exchanger *exchange.Exchanger
 	handOver  *revoked.HandOver
 }
 
 // handleGossip answers wire.MethodGossip.
 func (h *pushHandler) handleGossip(senderKey identity.PublicKey, request *wire.Gossip) transport.Message {
-	if max(len(request.Members), len(request.Requested), len(request.Offered)) > memberrpc.PageSize {
+	if max(len(request.Members)+len(request.Changes), len(request.Requested), len(request.Offered)) > memberrpc.PageSize {
 		return wire.StatusMalformed.NewReply()
 	}
-	var reply wire.Gossip
+	reply := wire.Gossip{AcceptsChanges: true}
 	members, isMember, err := h.merger.mergePushed(senderKey, request.Members)
 	h.handOver.NoteContact(senderKey, request.Members)
 	if isMember {
-		reply.Requested = h.exchanger.AcceptOffers(request.Offered)
+		expanded, incomplete := memberrpc.ExpandChanges(request.Changes, h.directory.FindMember)
+		if request.IsRelay && len(expanded) > 0 {
+			expanded = h.gossip.DeferDistant(expanded)
+		}
+		newer, _ := h.merger.merge(expanded, originPushed, nil) // An invalid record is ignored.
+		members, reply.Requested = append(members, newer...), append(h.exchanger.AcceptOffers(request.Offered), incomplete...)
 	}
 	if request.IsSaveRequired {
-		if err != nil || !h.mayConfirm(senderKey, request.Members) {
+		if err != nil || len(request.Changes) > 0 || !h.mayConfirm(senderKey, request.Members) {
 			return wire.StatusRefused.NewReply()
 		}
 		h.views.refreshView() // The sender may have entered the node's groups, and an earlier save may take long.
@@ -51,7 +58,8 @@ func (h *pushHandler) handleGossip(senderKey identity.PublicKey, request *wire.G
 			h.sealer.updatePanels()
 		}
 	}
-	reply.Members = h.exchanger.AppendRequested(members, request.Requested)
+	reply.Members = members
+	h.exchanger.AddRequested(&reply, request)
 	return wire.Encode(wire.StatusOK, &reply)
 }
 

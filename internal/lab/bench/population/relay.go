@@ -10,6 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 )
 
@@ -65,17 +67,20 @@ func (p *Population) offerMembers(members []*identity.Member) {
 		offer.Offered = append(offer.Offered, membertable.ComputeRecordID(member))
 	}
 	p.hosts.sendToNode(p.contact.Position(), transport.ClassControl, wire.Encode(wire.MethodGossip, &offer), func(message transport.Message) {
-		reply, err := wire.Decode[wire.Gossip](message)
-		if err != nil || len(reply.Requested) == 0 {
-			return
-		}
-		var push wire.Gossip
-		for index, id := range offer.Offered {
-			if slices.Contains(reply.Requested, id) {
-				push.Members = append(push.Members, *members[index])
-			}
-		}
-		p.hosts.sendToNode(p.contact.Position(), transport.ClassControl, wire.Encode(wire.MethodGossip, &push), nil)
+		p.pushRequested(members, message, true)
+	})
+}
+
+// pushRequested sends those of members that the node's reply requests. A reply to changes requests those that the node needs whole.
+func (p *Population) pushRequested(members []*identity.Member, message transport.Message, isOffer bool) {
+	reply, err := wire.Decode[wire.Gossip](message)
+	if err != nil || len(reply.Requested) == 0 {
+		return
+	}
+	push := memberrpc.NewPush(gossip.SelectRequested(members, reply), isOffer && reply.AcceptsChanges)
+	push.IsRelay = true
+	p.hosts.sendToNode(p.contact.Position(), transport.ClassControl, wire.Encode(wire.MethodGossip, push), func(message transport.Message) {
+		p.pushRequested(members, message, false)
 	})
 }
 

@@ -46,8 +46,8 @@ func (p *Population) answerRequest(replier *identity.Member, request transport.M
 			return p.table.HandleRequest(replier, request)
 		}), false
 	case wire.MethodGossip:
-		if gossip, err := wire.Decode[wire.Gossip](request); err == nil && len(gossip.Members) > 0 {
-			if gossip.Members[0].Position() == p.NodeCertificate.Position {
+		if gossip, err := wire.Decode[wire.Gossip](request); err == nil && len(gossip.Members)+len(gossip.Changes) > 0 {
+			if len(gossip.Members) > 0 && gossip.Members[0].Position() == p.NodeCertificate.Position {
 				p.storeNodeRecord(&gossip.Members[0])
 			}
 			return p.table.HandleRequest(replier, request), false

@@ -22,7 +22,7 @@ const (
 // downloadRecords stores the records of peer with versions. It returns the known records that supersede any of them,
 // and whether peer has answered every request in time. It is for a difference of many pages, such as a newcomer's first table,
 // and stores all pages together, because each view costs as much as the whole table.
-func (e *Exchanger) downloadRecords(peer *identity.Member, versions []wire.Version) (newer []identity.Member, isComplete bool) {
+func (e *Exchanger) downloadRecords(peer *identity.Member, versions []wire.Version, acceptsChanges bool) (newer []identity.Member, isComplete bool) {
 	e.downloadMutex.Lock()
 	defer e.downloadMutex.Unlock()
 	versions = slices.DeleteFunc(versions, func(version wire.Version) bool { return e.table.FindByVersion(version) != nil })
@@ -36,11 +36,12 @@ func (e *Exchanger) downloadRecords(peer *identity.Member, versions []wire.Versi
 			break
 		}
 		tasks.Go(func() {
-			members, ok := e.client.RequestRecords(peer, page)
-			if !ok {
+			reply := e.callGossip(peer, &wire.Gossip{Requested: page, AcceptsChanges: acceptsChanges})
+			if reply == nil || len(reply.Members) > 2*len(page) { // A successor can come as a change, and again in whole.
 				hasFailed.Store(true)
+				return
 			}
-			acceptedByPage[index], newerByPage[index] = e.node.VerifyPulled(members, peer)
+			acceptedByPage[index], newerByPage[index] = e.node.VerifyPulled(reply.Members, peer)
 		})
 	}
 	tasks.Wait()

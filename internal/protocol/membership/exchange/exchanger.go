@@ -143,18 +143,16 @@ func (e *Exchanger) AcceptOffers(offered []wire.Version) []wire.Version {
 	return e.gossip.AcceptOffers(missing)
 }
 
-// AppendRequested appends the records with the requested versions to members, the other records of a reply.
-func (e *Exchanger) AppendRequested(members []identity.Member, requested []wire.Version) []identity.Member {
-	newerCount := len(members)
-	for _, version := range slices.Compact(slices.Sorted(slices.Values(requested))) {
-		// The reply already has the records that supersede pushed ones.
-		if known := e.table.FindByVersion(version); known != nil && !slices.ContainsFunc(members[:newerCount], func(newer identity.Member) bool {
-			return newer.Signature == known.Signature && identity.CompareMembers(&newer, known) == 0
+// AddRequested adds the records that request asks for to reply, which already has those that supersede the pushed ones.
+func (e *Exchanger) AddRequested(reply, request *wire.Gossip) {
+	newer := reply.Members
+	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
+		if known := e.table.FindByVersion(version); known != nil && !slices.ContainsFunc(newer, func(member identity.Member) bool {
+			return member.Signature == known.Signature && identity.CompareMembers(&member, known) == 0
 		}) {
-			members = append(members, *known)
+			reply.AddRecord(known, request.AcceptsChanges)
 		}
 	}
-	return members
 }
 
 // intervalPerMember bounds how long a missed gossip message stays unrepaired, up to half a lease.

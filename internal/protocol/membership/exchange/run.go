@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -52,7 +53,8 @@ func (e *Exchanger) exchangeRecords(peer *identity.Member) (disputed []*identity
 	}
 	missing := run.selectMissing(slices.Sorted(maps.Keys(difference.PeerVersions)))
 	if len(missing) > memberrpc.PageSize {
-		newer, isDownloaded := e.downloadRecords(peer, slices.Clone(missing))
+		hasPredecessors := 2*len(difference.OwnVersions) >= len(missing) // Otherwise most of the members are new to the node.
+		newer, isDownloaded := e.downloadRecords(peer, slices.Clone(missing), hasPredecessors)
 		if !isDownloaded {
 			return nil, false
 		}
@@ -130,25 +132,50 @@ func (r *exchangeRun) fetchRecords(versions []wire.Version, pushed []*identity.M
 // transferRecords pushes pushed, requests requested, which are at most memberrpc.PageSize, and merges the replies.
 func (r *exchangeRun) transferRecords(requested []wire.Version, pushed []*identity.Member) bool {
 	for len(pushed)+len(requested) > 0 {
-		page := wire.Gossip{Members: memberrpc.CopyMembers(pushed[:min(len(pushed), memberrpc.PageSize)]), Requested: requested}
-		pushed, requested = pushed[len(page.Members):], nil
-		reply := r.callGossip(&page)
-		if reply == nil {
+		page := wire.Gossip{Members: memberrpc.CopyMembers(pushed[:min(len(pushed), memberrpc.PageSize)]), Requested: requested, AcceptsChanges: true}
+		if pushed, requested = pushed[len(page.Members):], nil; r.callAndMerge(&page) == nil {
 			return false
-		}
-		r.addOutgoing(r.node.MergePulled(reply.Members, r.peer))
-		for index := range reply.Members {
-			member := &reply.Members[index]
-			if r.isShared[membertable.ComputeRecordID(member)] = true; r.isPendingEviction(member) {
-				r.disputed = memberview.ReplaceMember(r.disputed, member)
-			}
 		}
 	}
 	return true
 }
 
-func (r *exchangeRun) callGossip(request *wire.Gossip) *wire.Gossip {
-	reply, _ := rpc.Decode[wire.Gossip](r.client.Call(r.peer, transport.ClassControl, wire.Encode(wire.MethodGossip, request), memberrpc.Timeout))
+// callAndMerge is callGossip, and merges the records of the reply.
+func (r *exchangeRun) callAndMerge(request *wire.Gossip) *wire.Gossip {
+	reply := r.callGossip(r.peer, request)
+	if reply == nil {
+		return nil
+	}
+	r.addOutgoing(r.node.MergePulled(reply.Members, r.peer))
+	for index := range reply.Members {
+		member := &reply.Members[index]
+		if r.isShared[membertable.ComputeRecordID(member)] = true; r.isPendingEviction(member) {
+			r.disputed = memberview.ReplaceMember(r.disputed, member)
+		}
+	}
+	return reply
+}
+
+// callGossip returns the reply of peer to request, with the unverified records of its changes among Members, or nil.
+func (e *Exchanger) callGossip(peer *identity.Member, request *wire.Gossip) *wire.Gossip {
+	reply, _ := rpc.Decode[wire.Gossip](e.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, request), memberrpc.Timeout))
+	if reply == nil || len(reply.Changes) > len(request.Requested) {
+		return nil
+	}
+	expanded, incomplete := memberrpc.ExpandChanges(reply.Changes, e.table.FindMember)
+	if reply.Members = append(reply.Members, expanded...); len(incomplete) == 0 {
+		return reply
+	}
+	// A change may be the successor of a requested record, and have been replaced since. So the request names the same versions again.
+	isReceived := map[wire.Version]bool{}
+	for index := range reply.Members {
+		isReceived[wire.Version(memberbase.ComputeVersion(&reply.Members[index]))] = true
+	}
+	whole, ok := e.client.RequestRecords(peer, slices.DeleteFunc(slices.Clone(request.Requested), func(version wire.Version) bool { return isReceived[version] }))
+	if !ok {
+		return nil
+	}
+	reply.Members = append(reply.Members, whole...)
 	return reply
 }
 
@@ -197,6 +224,9 @@ func (r *exchangeRun) offerRecords(members []*identity.Member) bool {
 	if len(offer.Offered) == 0 {
 		return true
 	}
-	reply := r.callGossip(&offer)
+	reply := r.callGossip(r.peer, &offer)
+	if reply != nil && reply.AcceptsChanges && len(reply.Requested) > 0 { // The next reply requests those that peer needs whole.
+		reply = r.callAndMerge(memberrpc.NewPush(gossip.SelectRequested(members, reply), true))
+	}
 	return reply != nil && r.transferRecords(nil, gossip.SelectRequested(members, reply))
 }

@@ -39,7 +39,7 @@ func (e *Exchanger) RequestSync(peer *identity.Member) {
 func (e *Exchanger) runRequestedSyncs() {
 	for peer := e.requests.takePeer(); peer != nil; peer = e.requests.takePeer() {
 		e.SyncTable(peer)
-		spacing := min(time.Duration(len(e.node.GetView().Members))*spacingPerMember, maxSpacing)
+		spacing := min(time.Duration(e.node.GetView().MemberCount)*spacingPerMember, maxSpacing)
 		sched.Sleep(e.client.Runtime, spacing+spacingCongestionFactor*e.client.GetCongestion())
 	}
 }

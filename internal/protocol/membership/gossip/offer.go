@@ -37,12 +37,15 @@ func (r *recentRecords) refuseUntil(id wire.Version, until sched.Instant) {
 	r.current[id] = until
 }
 
-// NoteReceived refuses all later offers of member.
-func (g *Spreader) NoteReceived(member *identity.Member) {
-	r := &g.recent
+func (r *recentRecords) extendRefusal(id wire.Version, until sched.Instant) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.refuseUntil(membertable.ComputeRecordID(member), math.MaxInt64)
+	r.refuseUntil(id, max(until, r.current[id], r.previous[id]))
+}
+
+// NoteReceived refuses all later offers of member.
+func (g *Spreader) NoteReceived(member *identity.Member) {
+	g.recent.extendRefusal(membertable.ComputeRecordID(member), math.MaxInt64)
 }
 
 // AcceptOffers returns those of offered that the node has neither received nor just requested.
@@ -84,9 +87,25 @@ func (g *Spreader) offerMembers(targets, members []*identity.Member) {
 		fanout := g.client.NewFanout(transport.ClassControl, memberrpc.Timeout)
 		fanout.Observe = func(message rpc.Reply) {
 			if reply, _ := rpc.Decode[wire.Gossip](message); reply != nil {
-				g.client.PushMembers([]*identity.Member{message.Peer}, SelectRequested(page, reply))
+				g.pushRequested(message.Peer, SelectRequested(page, reply), reply.AcceptsChanges)
 			}
 		}
 		g.client.SendToAll(fanout, targets, wire.Encode(wire.MethodGossip, &offer))
 	}
+}
+
+// pushRequested sends members to peer, and then again in whole those whose certificates or addresses it lacks. It never blocks.
+func (g *Spreader) pushRequested(peer *identity.Member, members []*identity.Member, acceptsChanges bool) {
+	if len(members) == 0 {
+		return
+	}
+	push, fanout := memberrpc.NewPush(members, acceptsChanges), g.client.NewFanout(transport.ClassControl, memberrpc.Timeout)
+	if push.IsRelay = true; len(push.Changes) > 0 {
+		fanout.Observe = func(message rpc.Reply) {
+			if reply, _ := rpc.Decode[wire.Gossip](message); reply != nil {
+				g.pushRequested(peer, SelectRequested(members, reply), false)
+			}
+		}
+	}
+	g.client.SendToAll(fanout, []*identity.Member{peer}, wire.Encode(wire.MethodGossip, push))
 }

@@ -4,6 +4,7 @@
 // Invariants:
 //   - Delivery is best effort. Package exchange repairs what it misses, so no safety rule depends on it.
 //   - It sends only records that the node has made or verified.
+//   - A deferred record has no effect before Node has verified it, and an invalid one hides no valid record of its member.
 //   - Announce, Relay and NoteReceived never block, so the caller may hold the lock of the table.
 package gossip
 
@@ -41,6 +42,11 @@ const (
 // Node is what a Spreader needs of the local node.
 type Node interface {
 	GetView() *memberview.View
+	// GetViewInterval returns the time between two views while only distant members change. RefreshView publishes one.
+	GetViewInterval() time.Duration
+	RefreshView() *memberview.View
+	// MergeRelayed verifies members, and stores those that supersede known records.
+	MergeRelayed(members []identity.Member)
 	// IsAskingPromptly reports whether the request to confirm self, the node's record, is about to deliver it to the groups that it enters.
 	IsAskingPromptly(self *identity.Member) bool
 }
@@ -53,6 +59,8 @@ type Spreader struct {
 	// signal wakes runGossip, and delayedSignal does so after the delay of a distant record.
 	signal, delayedSignal sched.Signal
 	recent                recentRecords
+	batch                 distantBatch
+	batchSignal           sched.Signal
 	// announcedSelf is the last record of this node that runGossip has announced.
 	announcedSelf identity.Member
 
@@ -63,13 +71,15 @@ type Spreader struct {
 
 // NewSpreader returns a Spreader that sends nothing until Start.
 func NewSpreader(client *memberrpc.Client, node Node) *Spreader {
-	return &Spreader{client: client, node: node, signal: client.Runtime.NewSignal(), delayedSignal: client.Runtime.NewSignal()}
+	runtime := client.Runtime
+	return &Spreader{client: client, node: node, signal: runtime.NewSignal(), delayedSignal: runtime.NewSignal(), batchSignal: runtime.NewSignal()}
 }
 
 // Start starts the background tasks.
 func (g *Spreader) Start() {
 	g.client.Runtime.Go(g.runGossip)
 	g.client.Runtime.Go(g.runDelayedRelays)
+	g.client.Runtime.Go(g.runBatches)
 }
 
 // Announce queues a record that this node has made, in place of any earlier one of that member.

@@ -130,3 +130,24 @@ func (c *Client) RequestRecords(peer *identity.Member, versions []wire.Version) 
 	}
 	return reply.Members, true
 }
+
+// NewPush returns the request that pushes members, which are at most PageSize, to a peer that acceptsChanges or does not.
+func NewPush(members []*identity.Member, acceptsChanges bool) *wire.Gossip {
+	push := new(wire.Gossip)
+	for _, member := range members {
+		push.AddRecord(member, acceptsChanges)
+	}
+	return push
+}
+
+// ExpandChanges returns the unverified records of changes, and the IDs of those for which findMember has no suitable earlier record.
+func ExpandChanges(changes []wire.MemberChange, findMember func(placement.Position) *identity.Member) (members []identity.Member, incomplete []wire.Version) {
+	for index := range changes {
+		if member, isComplete := changes[index].Expand(findMember(changes[index].Position)); isComplete {
+			members = append(members, member)
+		} else {
+			incomplete = append(incomplete, membertable.ComputeRecordID(&member))
+		}
+	}
+	return members, incomplete
+}

@@ -110,7 +110,7 @@ func (s *SharedTable) HandleRequest(replier *identity.Member, request transport.
 
 // handleGossip requests a sixth of the offered records, because each member gets about 6 offers of a record.
 func (s *SharedTable) handleGossip(replier *identity.Member, request *wire.Gossip) transport.Message {
-	var reply wire.Gossip
+	reply := wire.Gossip{AcceptsChanges: true}
 	for _, id := range request.Offered {
 		if (uint64(id)^replier.Certificate.GetSerial())%6 == 0 {
 			reply.Requested = append(reply.Requested, id)
@@ -124,7 +124,7 @@ func (s *SharedTable) handleGossip(replier *identity.Member, request *wire.Gossi
 	}
 	for _, version := range request.Requested {
 		if known := s.table.FindVersion(version); known != nil {
-			reply.Members = append(reply.Members, *known)
+			reply.AddRecord(known, request.AcceptsChanges)
 		}
 	}
 	return wire.Encode(wire.StatusOK, &reply)
