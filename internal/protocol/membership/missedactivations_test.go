@@ -6,6 +6,8 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
 // startWithoutCurrentTables returns 12 members of which none is a source of tombstones. Member 0 has missed the activations of members 3 to 5.
@@ -76,5 +78,30 @@ func TestCopyFromBeforeAnActivationIsNotRecorded(t *testing.T) {
 		if service.heartbeats.progress.AddCopiedActivation(peer); len(service.GetLocalState().copiedActivations) != expectedCount {
 			t.Errorf("copiedActivations = %v after a copy at state sequence %d, expected %d entries", service.GetLocalState().copiedActivations, peer.GetStateSequence(), expectedCount)
 		}
+	}
+}
+
+// Member 0 finds no source, and the missed members vouch for nothing, so it needs the table of every member. Member 11 is the last.
+func TestCopyOfEveryTableIsNotRepeatedWhileAMemberFails(t *testing.T) {
+	n := startWithoutCurrentTables(t)
+	for index := 3; index < 6; index++ {
+		n.services[index].updateLocalState(func(localState *LocalState) { localState.MayLackTombstones = true })
+	}
+	isSilent, exchangeCount := true, 0
+	n.links.Intercept = func(packet *simnet.Packet) {
+		if packet.From == n.keys[0] && packet.Request == nil && wire.Method(packet.Message.Kind) == wire.MethodCompareMembers {
+			if packet.IsDropped = isSilent && packet.To == n.keys[11]; packet.To == n.keys[1] {
+				exchangeCount++
+			}
+		}
+	}
+	n.services[0].updateLocalState(func(localState *LocalState) { localState.IsTableCurrent = true })
+	// The attempt that succeeds copies every table anew, because one may have been lost meanwhile.
+	for _, expectedCount := range []int{1, 2} {
+		n.scheduler.RunFor(30 * time.Second)
+		if mayLack := n.services[0].GetLocalState().MayLackTombstones; mayLack != isSilent || exchangeCount != expectedCount {
+			t.Errorf("MayLackTombstones = %t after %d exchanges with member 1, expected %t after %d", mayLack, exchangeCount, isSilent, expectedCount)
+		}
+		isSilent = false
 	}
 }

@@ -50,8 +50,13 @@ func (c *Copier) CopyTableOfActivation(peer *identity.Member) bool {
 	return reply.HasTableOfActivation
 }
 
-// copyEveryTable applies lifecycle.MissedActivations.IsRepairedBy. It ends at the first source or silent member.
+// copyEveryTable applies lifecycle.MissedActivations.IsRepairedBy. It ends at the first source or failed member.
+// No attempt can succeed while that member fails, so the next ones ask only that member, and not again every table before it.
 func (c *Copier) copyEveryTable() {
+	if failed := c.progress.GetStatus().GetMember(c.failedPosition); c.hasFailed && failed != nil && c.copyTable(failed) == nil {
+		return
+	}
+	c.hasFailed = false
 	initial := c.progress.GetStatus()
 	copied := lifecycle.CopiedTables{Recent: map[placement.Position]bool{}}
 	isApplicable := func() bool { // After a lapse of the lease, the copies may be from before further missed activations.
@@ -65,8 +70,9 @@ func (c *Copier) copyEveryTable() {
 		if peer.Position() == c.client.Position {
 			continue
 		}
-		reply := c.exchangeAndSendHeartbeat(peer)
-		if reply == nil || !c.pullFrom(peer) {
+		reply := c.copyTable(peer)
+		if reply == nil {
+			c.failedPosition, c.hasFailed = peer.Position(), true
 			return
 		}
 		if c.IsTombstoneSource(reply) {
@@ -76,6 +82,14 @@ func (c *Copier) copyEveryTable() {
 		copied.Recent[peer.Position()] = reply.HasNoTableLoss
 	}
 	c.progress.ApplyCopiedTables(copied, initial.LeasedAt)
+}
+
+// copyTable is exchangeAndSendHeartbeat, and also returns nil unless the node has the tombstones of peer.
+func (c *Copier) copyTable(peer *identity.Member) *wire.HeartbeatReply {
+	if reply := c.exchangeAndSendHeartbeat(peer); reply != nil && c.pullFrom(peer) {
+		return reply
+	}
+	return nil
 }
 
 // exchangeAndSendHeartbeat returns nil unless the node has the members of peer, whose table is established.

@@ -94,6 +94,9 @@ type Copier struct {
 	// syncLeasedAt is the LeasedAt of the latest tableSyncRun. Only the heartbeat task uses it.
 	syncLeasedAt                                                    sched.Instant
 	isPullingTombstones, isRestoringTombstones, isPollingActivators atomic.Bool
+	// If hasFailed, the last copyEveryTable has ended at the member at failedPosition. isPollingActivators protects both.
+	failedPosition placement.Position
+	hasFailed      bool
 	// pullMutex keeps pulls from several peers from fetching the same tombstones.
 	pullMutex sched.Mutex
 	// nextWarningAt limits the warnings about unconfirmed evictions. pullMutex protects it.
