@@ -65,3 +65,16 @@ func (g *Gossip) AddRecord(member *identity.Member, acceptsChanges bool) {
 	}
 	g.Members = append(g.Members, *member)
 }
+
+// MaxGroupRecordCount bounds GroupRecords.Changes.
+const MaxGroupRecordCount = 32
+
+// GroupRecords is the optional header of StatusViewMismatch, in the reply to a request about Key.
+type GroupRecords struct {
+	_   struct{} `cbor:",toarray"`
+	Key record.Key
+	// Group is that of Key in the replier's view.
+	Group placement.GroupID
+	// Changes has the members that are in that group, or that would be if they were active.
+	Changes []MemberChange
+}

@@ -44,7 +44,7 @@ const (
 // Status is the outcome of a request.
 type Status uint8
 
-// The statuses. Only StatusOK and StatusTooLarge have a header.
+// The statuses. Only StatusOK, StatusTooLarge and StatusViewMismatch have a header.
 const (
 	StatusOK Status = iota + 1
 	// StatusAbsent is a vote that the record is not stored.

@@ -28,6 +28,7 @@ func FuzzDecode(f *testing.F) {
 	member := identity.Member{Addresses: []string{"/ip4/127.0.0.1/tcp/1"}, State: identity.StateJoining, Reach: record.RangeSet{record.FullRange}}
 	for _, message := range []transport.Message{
 		Encode(MethodHeartbeat, &Heartbeat{Sender: member}), Encode(MethodGossip, &Gossip{Members: []identity.Member{member}, Requested: []Version{1}}),
+		Encode(StatusViewMismatch, &GroupRecords{Changes: []MemberChange{{Reach: member.Reach}}}), Encode(MethodGossip, &Gossip{Changes: make([]MemberChange, 1)}),
 		Encode(MethodChallenge, &Challenge{Keys: KeyList{{1}, {2}}}), Encode(StatusOK, &EntryList{{Key: record.Key{1}, Size: 3}}),
 		Encode(MethodWrite, &Write{}), Encode(StatusOK, &SummarizeReply{Answers: []SummaryAnswer{{Parts: []Summary{{}}}}}), {Header: []byte{0, 0, 0, 1}},
 	} {
@@ -36,7 +37,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, header, body []byte) {
 		message := transport.Message{Header: header, Body: body}
 		for _, check := range []func(*testing.T, transport.Message){
-			checkStable[Heartbeat], checkStable[HeartbeatReply], checkStable[Gossip], checkStable[CompareMembers], checkStable[CompareMembersReply],
+			checkStable[Heartbeat], checkStable[HeartbeatReply], checkStable[Gossip], checkStable[CompareMembers], checkStable[CompareMembersReply], checkStable[GroupRecords],
 			checkStable[WritePart], checkStable[GatherPart], checkStable[ReadPart], checkStable[DigestParts], checkStable[RecordSize], checkStable[StagedBatch], checkStable[FetchPart],
 			checkStable[RecordHeads], checkStable[RecordHeadsReply], checkStable[RelayHead], checkStable[RelayHeadReply],
 			checkStable[Evict], checkStable[Write], checkStable[ForwardReply], checkStable[Read], checkStable[Summarize], checkStable[SummarizeReply],

@@ -39,7 +39,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodWrite:
 		return wire.Handle(request, func(header *wire.Write) transport.Message {
 			return n.metering.Holder.MeterWrite(sender, header, len(request.Body), func() transport.Message {
-				return n.replication.Writer.HandleWrite(sender, header, request.Body)
+				return n.membership.AddGroupRecords(n.replication.Writer.HandleWrite(sender, header, request.Body), header.Key)
 			})
 		})
 	case wire.MethodWriteBatch:
@@ -59,7 +59,9 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodGatherPart:
 		return wire.HandleWithTimeout(request, n.replication.Relay.HandleGatherPart)
 	case wire.MethodRead:
-		return wire.HandleWithTimeout(request, n.replication.Replica.HandleRead)
+		return wire.Handle(request, func(header *wire.Read) transport.Message {
+			return n.membership.AddGroupRecords(n.replication.Replica.HandleRead(header, request.Timeout), header.Key)
+		})
 	case wire.MethodCollectMisses:
 		return wire.Handle(request, n.replication.Reader.HandleCollectMisses)
 	case wire.MethodSignMiss:

@@ -200,6 +200,13 @@ func (f *guardFixture) dropAllRequests(method wire.Method) {
 func (f *guardFixture) dropGossip() {
 	f.dropAllRequests(wire.MethodGossip)
 	f.dropAllRequests(wire.MethodCompareMembers)
+	for _, method := range []wire.Method{wire.MethodRead, wire.MethodWrite} {
+		f.addFilter(method, func(packet *simnet.Packet, _, _ *member) {
+			if packet.Request != nil && wire.Status(packet.Message.Kind) == wire.StatusViewMismatch {
+				packet.Message.Header = nil
+			}
+		})
+	}
 }
 
 // replaceReplies gives caller replacement in reply to its requests of method, except from the members in exempt.

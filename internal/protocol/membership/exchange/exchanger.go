@@ -14,7 +14,6 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
@@ -92,7 +91,14 @@ func (e *Exchanger) SyncTableAndWait(peer *identity.Member) bool {
 }
 
 func (e *Exchanger) startExchange(peer *identity.Member) *exchangeWaiter {
-	added, publicKey := &exchangeWaiter{done: e.client.Runtime.NewSignal()}, peer.Certificate.PublicKey
+	waiter := &exchangeWaiter{done: e.client.Runtime.NewSignal()}
+	e.joinExchange(peer, waiter)
+	return waiter
+}
+
+// joinExchange makes added wait for the exchange with peer, and starts one unless it is in progress.
+func (e *Exchanger) joinExchange(peer *identity.Member, added *exchangeWaiter) {
+	publicKey := peer.Certificate.PublicKey
 	e.exchangesMutex.Lock()
 	defer e.exchangesMutex.Unlock()
 	if e.exchanges[publicKey] = append(e.exchanges[publicKey], added); len(e.exchanges[publicKey]) == 1 {
@@ -108,15 +114,6 @@ func (e *Exchanger) startExchange(peer *identity.Member) *exchangeWaiter {
 			delete(e.exchanges, publicKey)
 		})
 	}
-	return added
-}
-
-// SyncTableOnMismatch calls SyncTable if reply shows that the peer's table differs, and returns nil otherwise.
-func (e *Exchanger) SyncTableOnMismatch(reply rpc.Reply) sched.Signal {
-	if status := reply.GetStatus(); status != wire.StatusViewMismatch && status != wire.StatusUnknownPeer {
-		return nil
-	}
-	return e.SyncTable(reply.Peer)
 }
 
 // ExchangeTables runs an exchange that begins after the call, and reports whether peer has answered every request.
