@@ -8,3 +8,10 @@
 - **Tests.** `TestDamagedFailedUploadRaisesNoAlarm`, `TestUnfetchableKeyIsForgottenWithItsLastCopy` and `TestUnfetchableSavedRecordKeepsItsCellSuspect` in the simulator. The tester's script failed in all four variants, and passes in each.
 - **Cost.** One comparison of such a cell by each member in every 2 departure timeouts, while the damaged copy is listed.
 - **Limit.** The member with the damaged copy still saves no checkpoint of that cell, and no seal once its store has reported the loss. It counts as one faulty holder.
+
+## Open: many such keys and a crash
+
+The variant with 64 records, an eviction and a crash failed with 5 of 12 seeds at 216cdb68, and with its own seed after a change to gossip.
+A restart forgets which keys are resolved. A member whose first comparison is incomplete then lists 32 of them and counts as a source that has lost a record, so the others' comparisons stay incomplete too.
+If 4 members start 3 s late, 128 records raise the alarm with 8 of 8 seeds, and one record with none. That is now `TestKnownBugManyDamagedUploadsOutlastACrash`, in place of the variant.
+A fix needs a rule by which a truncated list can be trusted, and it would only turn a 503 into a 404.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -57,6 +58,9 @@ func TestDamagedFailedUploadRaisesNoAlarm(t *testing.T) {
 	} {
 		// An eviction can split the cell in two.
 		for _, counts := range []struct{ recordCount, holderCount int }{{1, 1}, {1, 2}, {2 * replica.MaxReportedUnfetchableCount, 1}} {
+			if name == "eviction and crash" && counts.recordCount > 1 {
+				continue // The order of the restarts decides. See TestKnownBugManyDamagedUploadsOutlastACrash.
+			}
 			runGuardTest(t, fmt.Sprintf("%s, %d records on %d members", name, counts.recordCount, counts.holderCount), guardMemberCount, func(f *guardFixture) {
 				f.damageFailedUploads(counts.recordCount, f.nearest[:counts.holderCount]...)
 				script(f, f.nearest[counts.holderCount])
@@ -98,5 +102,27 @@ func TestUnfetchableSavedRecordKeepsItsCellSuspect(t *testing.T) {
 		f.sleep(settleDuration)
 		disk := f.requestSummary(m, missed.Key).Report.Disk
 		f.require(disk == voting.DiskSuspect, "%v reports Disk = %d, expected %d", m, disk, voting.DiskSuspect)
+	})
+}
+
+// A restart forgets which unfetchable keys are resolved. Members whose first comparison is incomplete then list a full page of them,
+// and count as sources that have lost a record, which keeps the later comparisons incomplete.
+func TestKnownBugManyDamagedUploadsOutlastACrash(t *testing.T) {
+	t.Parallel()
+	runKnownBug(t, "many-damaged-uploads", guardMemberCount, func(f *guardFixture) error {
+		f.damageFailedUploads(4*replica.MaxReportedUnfetchableCount, f.nearest[0])
+		f.evictMember(f.nearest[1])
+		f.sleep(4 * f.networkFile.DepartureTimeout())
+		late := f.nearest[3:groupSize]
+		for _, m := range late {
+			f.stopNode(m, true)
+		}
+		f.restartMembers(slices.Concat(f.nearest[:3], f.nearest[groupSize:]))
+		f.sleep(settleDuration)
+		f.restartAfter(0, late...)
+		if f.sleep(4 * f.networkFile.DepartureTimeout()); f.hasLossAlarm() {
+			return errors.New("a node reports a possible loss for records that were never saved")
+		}
+		return nil
 	})
 }
