@@ -12,7 +12,7 @@ func init() {
 		{"a changed subtree counts as compared", replaced, []edit{{comparison, "if reply.HasChanged {", "if false {"}}},
 		{"a request repeats a subtree", byTree("TestRepeatedSubtreesAreRefused"), []edit{{answer, "subtree) >= 0", "subtree) > 0"}}},
 		{"a peer widens the descent", byTree("TestCompareEndsAgainstAPeerThatAlwaysDiffers"), []edit{{comparison, "len(request.Subtrees) > maxSubtreeCount", "false"}}},
-		{"a peer deepens the descent", byTree("TestCompareEndsAgainstAPeerThatAlwaysDiffers"), []edit{{comparison, " || bitCount+childBitCount > maxBitCount", ""}}},
+		{"a peer deepens the descent", byTree("TestCompareEndsAgainstAPeerThatAlwaysDiffers"), []edit{{comparison, "bitCount+childBitCount > maxBitCount", "bitCount > 200"}}},
 		{"every exchange lists the buckets", detectBy("TestExchangeOfLargeTablesTakesBytesForTheDifferenceOnly"), []edit{{comparison, "attempt < maxDescentCount", "false"}}},
 		{"an old node gets changes", whole, []edit{{"peer/wire/memberchange.go", "acceptsChanges && !isFirst", "!isFirst"}}},
 		{"a change takes other addresses", whole, []edit{{"peer/wire/memberchange.go", " && computeOmittedDigest(known) == c.OmittedDigest", ""}}},
