@@ -87,6 +87,24 @@ These are all lines of non-test Go, as in the design review. That reported 7,925
 
 The rules have grown by 42% in the review's four packages. The split itself added 719 lines, mostly declarations, imports, comments and the assembly, and removed no rule.
 
+### Packages for the jobs that talk to peers
+
+A package for each job had failed on the cycles. But many jobs only send requests and hand over results, and need the mutex for nothing else. Since f720324c they are packages:
+
+| Package | Job | It reaches the node through |
+| --- | --- | --- |
+| `memberrpc` | Shared requests and their pacing | Nothing |
+| `gossip` | Announcements, offers and batches | `Node` |
+| `exchange` | Table exchanges | `Table`, `Node` |
+| `catchup` | The panel's tables, old tombstones and missed activations | `Table`, `Node`, `Progress` |
+| `probe` | Dials of absent members and joiners | `Table`, `Node` |
+| `recovery` | Snapshots and answers | `Node` |
+| `revoked` | The hand-over's view, and allowances | `Table`, `Node` |
+
+None can take the mutex or write a `LocalState`. The changes that `catchup` causes stay in `membership` as its `Progress`, because each checks and writes under one lock.
+The handler of pushed records stays too, because it gives confirmations. The package went from 8,164 lines to 6,213, before the state store moved out as well.
+The sums of the trace hashes are equal at 216cdb68 and after the move, for 60 default seeds, 3 on 32 rings, 2 wide and 2 aged.
+
 ## `replication.Service`
 
 At aa26e3ce it had 154 methods and about 35 fields, in a package of 8,634 lines. Since 72fe28f8 it only assembles these types, none of which refers to it:

@@ -153,7 +153,7 @@ func TestCompareReportsVersionsThatThePeerReplacesMeanwhile(t *testing.T) {
 func TestCompareEndsAgainstAPeerThatAlwaysDiffers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	table := newTestTable(drawVersions(random, 1000))
-	for _, answerCount := range []int{1, wire.BucketCount} {
+	for _, answerCount := range []int{1, maxSubtreeCount} {
 		requestCount := 0
 		_, ok := Compare(table, func(request *wire.CompareMembers) *wire.CompareMembersReply {
 			if requestCount++; requestCount > 19 || len(request.Subtrees) > maxSubtreeCount {
@@ -161,7 +161,7 @@ func TestCompareEndsAgainstAPeerThatAlwaysDiffers(t *testing.T) {
 			}
 			reply := &wire.CompareMembersReply{IsDescending: true}
 			subtrees, _ := listSubtrees(request)
-			for index := range min(len(subtrees), answerCount*requestCount*requestCount*requestCount) {
+			for index := range min(len(subtrees), answerCount) {
 				reply.Subtrees = append(reply.Subtrees, wire.SubtreeAnswer{Index: uint16(index), ChildDigests: drawVersions(random, childCount)})
 			}
 			return reply

@@ -1,0 +1,60 @@
+# Exchanges and gossip in proportion to the change
+
+At 216cdb68, an exchange listed every version of each bucket that differed: 360 kB for 300 changes among 40,000 members, whose floor is 2.4 kB.
+Every mismatch of views started one, and a returner among 1,000 caused 240. Each step of a join repeated its member's certificate and addresses.
+
+## Comparing tables
+
+`BenchmarkCompare` of `versiontree`: 40,000 versions, of which some are replaced, so each change is two differing versions. The time is of both sides with the codec, in one run on busy cores.
+
+| Changes | Lists of 128 buckets | 4 children | **8 children** | 16 children |
+| --- | --- | --- | --- | --- |
+| 1 | 6.9 kB; 0.09 ms; 1 request | 1.2; 0.02; 1 | **1.2; 0.02; 1** | 1.3; 0.03; 1 |
+| 30 | 147; 2.5; 1 | 3.7; 0.27; 4 | **4.6; 0.28; 3** | 7.4; 0.34; 3 |
+| 300 | 359; 5.1; 1 | 33; 2.9; 5 | **38; 2.1; 3** | 49; 2.1; 3 |
+| 4,000 | 361; 4.9; 1 | 412; 17; 5 | **382; 9.5; 4** | 414; 11; 3 |
+
+- **No table stores the tree.** A bucket has about 300 versions, and the digest of a subtree is one pass over them. The mapped base needed no change.
+- **The descent ends at a single difference.** Digests are XORs, so two that differ by one version reveal it to the side that has it. A few changes take one request.
+- **It is the same method, with added fields.** A node of 216cdb68 ignores them and answers with the lists, so nothing is negotiated. Up to 10 versions are listed anyway, which covers about 1,000 members.
+- **A descent is not atomic.** A record that the peer replaces between two requests moves to a subtree that may already have been equal, and the exchange would count as complete without it, as in [K130](../bugs/k130-repeated-member-records.md).
+  So a request repeats the digest that the peer has reported. One replaced version follows from it; after more, the descent starts again, and the third attempt takes the lists.
+
+**Cost.** Up to 3 further round trips, and twice the processor time once a tenth of the table differs.
+
+**Not built.** An invertible Bloom filter would take about 12 kB for 300 changes by calculation, but needs an estimate of the difference or a second structure in each table. The records themselves take 40 kB.
+
+## Fewer exchanges
+
+| Change | Gain by itself |
+| --- | --- |
+| A read's or write's mismatch reply has the group's records and its ID. The sender exchanges tables only if its group still differs. | `TestMismatchReplyCorrectsTheGroup`: a lagging entry node succeeds with every exchange blocked. That saves at least 2 round trips. Batches, audits and summaries still get no records. |
+| Disagreeing summaries start one exchange per 2 ms for each member, and at least one per 2 s, with the latest peer. Only a congestion had spaced them. | `TestReturnWaveStartsFewExchanges -sim.wave-members 300`, one seed: 1,321 exchanges for 30 returners before, and 458 after. All were synchronized after 3.6 s in both. |
+
+A client's retry never waits for that spacing, which is why [a bound on all exchanges](../bugs/k130-repeated-member-records.md#not-built) was rejected.
+
+## Changes and batches
+
+A change is a record without its certificate and addresses, and with a digest of those. The receiver takes them from its own record and verifies the same signature as before. If the digest differs, it asks for the whole record.
+The reply to an offer, and a request, say whether their sender accepts changes, so a node of 216cdb68 never gets one. An origin's announcement stays whole, because no reply precedes it.
+A member's slot in the base would save 28 more bytes than its position, but two tables need not have the same base.
+
+Relayed changes from outside the neighborhood wait for a batch: at once after a quiet interval, and otherwise one per view interval, which is 8 s at 40,000. A batch verifies the latest record of each member first, and yields the processor every 16 records.
+Each relay waits for its batch, so under continuous churn a distant record takes about twice as long to arrive, by calculation. The group records above make that cheap.
+
+MASSTABLE
+
+## When no member has every tombstone
+
+Each node then copies the table of every member ([the rule](../../internal/rules/lifecycle/history.go)). That was up to N³ bytes, and began again in each heartbeat interval while one member was silent.
+The descent makes a pass N² in all. After a failure, the node now asks only the failed member until that answers or departs: in `TestCopyOfEveryTableIsNotRepeatedWhileAMemberFails`, one pass in 30 s. The N² calls are the rule's own.
+
+**Failed: keeping the copies for the whole lease.** It would let a pass finish although some member is always paused. But a table that was copied before its loss then counted as intact, and `TestCopyOfEveryTableDoesNotRepairThreeLosses` failed.
+So the pass that counts still needs every member in turn. Among 40,000 with 5% paused it cannot be expected to finish; this was not run.
+
+## Beside 216cdb68
+
+Two devnets of real processes, half of each release: 98 nodes on one ring, and 48 on 32 rings. Nodes of both releases joined, were killed and evicted, and returned, also with new addresses and empty disks, under uploads and reads.
+All tables were equal within 25 s of each step, with a departure timeout of 20 s, and all 967 saved records were read back. 3 requests got 503 while 6 of 46 members were down.
+
+No code of `membership` existed only for peers older than 216cdb68. The wait for unlisted members and the treatment of a missing saved counter guard against such peers or their directories, and stay.
