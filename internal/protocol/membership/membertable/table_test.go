@@ -15,6 +15,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/versiontree"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
 
@@ -56,7 +57,7 @@ func compareSavedPart(t *testing.T, table *Table, oracle *oracleTable) {
 	requireEqual(t, map[string][2]any{
 		"WalkMembers":      {slices.Collect(table.TakeSnapshot().WalkMembers(placement.Position{})), oracle.Members},
 		"Digests":          {table.Digests, oracle.Digests},
-		"CompareMembers":   {table.CompareMembers(&wire.CompareMembers{}), oracle.CompareMembers(&wire.CompareMembers{})},
+		"CompareMembers":   {*versiontree.AnswerComparison(table, &table.Digests, &wire.CompareMembers{}), oracle.CompareMembers(&wire.CompareMembers{})},
 		"tombstone digest": {table.GetTombstoneDigest(), oracle.tombstones.digest},
 		"child digests":    {table.ComputeTombstoneDigests(0, 0), oracle.tombstones.computeChildDigests(0, 0)},
 		"CountTombstones":  {table.CountTombstones(), len(oracle.tombstoneByVersion)},
