@@ -27,7 +27,7 @@ func init() {
 		}},
 		{"a heartbeat of a member in the base is forgotten", byMembership("TestHeartbeatsOfMembersInTheBaseAreRemembered"), []edit{{table, "t.baseContacts.Set(slot, contact)", "_ = slot"}}},
 		{"a retired member of the base returns", byMembership("TestRetiredMemberOfTheBaseStaysForgotten"), []edit{{persist, "p.directory.table.RemoveMember(position)", "_ = position"}}},
-		{"a revocation in the base is not counted", byMembership("TestRevocationsInTheBaseAreCountedAfterARestart"), []edit{{persist, "p.grants.revocations.addMember(revocation, nil)", "_ = revocation"}}},
+		{"a revocation in the base is not counted", byMembership("TestRevocationsInTheBaseAreCountedAfterARestart"), []edit{{persist, "p.grants.revocations.AddMember(revocation, nil)", "_ = revocation"}}},
 		{"a table loads without its base", byMembership("TestDamagedBaseLosesTheTableUnlessItIsTheFounders"), []edit{
 			{store, "saved.Base, tableErr = s.bases.openNamed(*table.Base); tableErr != nil", "saved.Base, _ = s.bases.openNamed(*table.Base); false"},
 		}},

@@ -6,7 +6,7 @@ func init() {
 			{"protocol/membership/persist.go", "p.directory.tableState != lifecycle.TableEstablished || position", "true || position"},
 		}},
 		{"revoked member counts as unleased", detectByTest("testing/sim", "TestRevocationDuringPartitionEvictsNoLeaseHolder/one revocation"), []edit{
-			{"protocol/membership/merge.go", "m.grants.revocations.addMember(member, previous)", ""},
+			{"protocol/membership/merge.go", "m.grants.revocations.AddMember(member, previous)", ""},
 		}},
 		{"newcomers hide the silent members", detectByTest("rules/lease", "TestNoLeaseSurvivesAnEvictionAfterRevocationsAndJoins"), []edit{
 			{"rules/lease/hidden.go", "max(t.SilentCount, ", "max(0, "},
@@ -42,7 +42,7 @@ func init() {
 			{"core/placement/layout.go", "newcomer.RingCount-1,", "newcomer.RingCount,"},
 		}},
 		{"restart forgets the acknowledged revocations", detectByTest("protocol/membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
-			{"protocol/membership/grantor.go", "g.revocations.restore(saved.Acknowledgements)", ""},
+			{"protocol/membership/grantor.go", "g.revocations.Restore(saved.Acknowledgements)", ""},
 		}},
 		{"newcomer always displaces a member", detectByTest("rules/lease", "TestEvictionsThatHiddenGrantsAllow"), []edit{
 			{"rules/lease/hidden.go", "votes.PanelSize-t.newcomerCount", "votes.PanelSize"},
@@ -51,7 +51,7 @@ func init() {
 			{"rules/lease/hidden.go", "min(quorum.MaxMissing, ", "min(1, "},
 		}},
 		{"any heartbeat acknowledges a revocation", detectByTest("protocol/membership", "TestRevocationCountsUntilTheSubjectHasIt"), []edit{
-			{"protocol/membership/revocation.go", "digest != l.digest || ", ""},
+			{"protocol/membership/revoked/log.go", "digest != l.digest || ", ""},
 		}},
 		{"revoked member keeps its records", detectByTest("testing/sim", "TestRevokedSideHandsItsRecordsOver"), []edit{
 			{"protocol/replication/service.go", "s.HandOver.RunHandOver, ", ""},

@@ -11,9 +11,9 @@ func init() {
 			{"protocol/statements/file.go", "if f.has(set) {", "if true {"},
 		}},
 		{"outdated node keeps its lease", ownLease, []edit{{"protocol/membership/service.go", "localState.LeaseExpiry = 0", ""}}},
-		{"outdated node takes a lease", ownLease, []edit{{"protocol/membership/lease.go", " || l.features.isOutdated()", ""}}},
+		{"outdated node takes a lease", ownLease, []edit{{"protocol/membership/lease.go", " || l.features.IsOutdated()", ""}}},
 		{"grant to an outdated node", detectByTest("protocol/membership", "TestOutdatedNodeGetsNoLeaseBeforeItLearnsOfTheLevel"), []edit{
-			{"protocol/membership/grantor.go", " && g.features.allowsBuild(request.MaxFeatureLevel)", ""},
+			{"protocol/membership/grantor.go", " && g.features.AllowsBuild(request.MaxFeatureLevel)", ""},
 		}},
 	})
 }

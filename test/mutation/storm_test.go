@@ -36,10 +36,10 @@ func init() {
 			{"protocol/prune/await.go", "s.pruners.forwardNotifications(source)", "_ = source"},
 		}},
 		{"a member that replies late is silent", detectByTest("testing/sim", "TestSilentMemberAddsOneHeartbeatToARound"), []edit{
-			{"protocol/membership/heartbeat.go", "h.lateReplies.removeFrom(silent)", "silent"},
+			{"protocol/membership/heartbeat.go", "h.lateReplies.RemoveFrom(silent)", "silent"},
 		}},
 		{"members that reply late cause prompt attempts to evict", detectByTest("protocol/membership", "TestSlowRepliesCauseFewEvictionAttempts"), []edit{
-			{"protocol/membership/heartbeat.go", "h.lateReplies.removeFrom(silent)", "silent"},
+			{"protocol/membership/heartbeat.go", "h.lateReplies.RemoveFrom(silent)", "silent"},
 			{"protocol/membership/eviction.go", "attemptWindowFactor = 256", "attemptWindowFactor = 0"},
 		}},
 		{"attempts to evict ignore the congestion", detectByTest("protocol/membership", "TestLostRepliesCauseFewEvictionAttempts"), []edit{

@@ -45,7 +45,7 @@ func assembleService(config Config) *Service {
 	copier := &removalCountCopier{nodeContext: node, directory: directory, publisher: publisher, views: views, grants: grants}
 	peerNode := &peerJobNode{
 		nodeContext: node, localStatePublisher: publisher, state: state, confirmation: confirmation, views: views, merger: merger,
-		leases: leases, grants: grants, disputes: disputes, heartbeats: heartbeats,
+		leases: leases, grants: grants, disputes: disputes, heartbeats: heartbeats, retirer: retirements,
 	}
 	progress := &catchUpProgress{nodeContext: node, directory: directory, publisher: publisher, views: views, retirer: retirements, copier: copier}
 	spreader := gossip.NewSpreader(node.client, peerNode)

@@ -9,6 +9,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/featuregate"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 )
@@ -26,7 +27,7 @@ type nodeContext struct {
 	// processID tells this process from another with the same key.
 	processID    uint64
 	isDiskFailed func() bool
-	features     featureGate
+	features     featuregate.Gate
 	notaries     NotaryRelay
 	hangs        HangMeter
 
@@ -40,7 +41,7 @@ func newNodeContext(config Config) *nodeContext {
 	node := &nodeContext{
 		runtime: config.Runtime, logger: config.Logger, network: config.Network, key: config.Key,
 		position: config.Certificate.Position, processID: statestore.DrawID(config.Runtime), isDiskFailed: config.IsDiskFailed,
-		features: newFeatureGate(config), notaries: cmp.Or[NotaryRelay](config.Notaries, noNotaries{}),
+		features: featuregate.New(config.Statements, config.MaxFeatureLevel), notaries: cmp.Or[NotaryRelay](config.Notaries, noNotaries{}),
 		hangs: cmp.Or[HangMeter](config.Hangs, noHangs{}),
 	}
 	node.client = &memberrpc.Client{
@@ -53,7 +54,7 @@ func newNodeContext(config Config) *nodeContext {
 }
 
 // isUnfit reports whether the node cannot vote until it restarts, and so should be replaced in its groups.
-func (n *nodeContext) isUnfit() bool { return n.isDiskFailed() || n.features.isOutdated() }
+func (n *nodeContext) isUnfit() bool { return n.isDiskFailed() || n.features.IsOutdated() }
 
 var errVoidCertificate = errors.New("the authority has revoked the certificates of the registrar that admitted this node; create a new node, and have it admitted")
 

@@ -1,11 +1,9 @@
 package membership
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
@@ -13,7 +11,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
 	"github.com/fenwick-commons/fenwick/internal/rules/lifecycle"
 )
@@ -24,27 +21,6 @@ const (
 
 	duplicateProcessText = "another process runs with this node's key, so neither votes; stop one of them, and give a new node its own key with \"fenwick init\""
 )
-
-// contactHistory has the latest heartbeat or ping with each outcome.
-type contactHistory struct {
-	// repliedAt is a sched.Instant, or zero.
-	repliedAt atomic.Int64
-	refusal   atomic.Pointer[handshakeRefusal]
-}
-
-// handshakeRefusal is a transport.IncompatibleError.
-type handshakeRefusal struct {
-	reason     string
-	receivedAt sched.Instant
-}
-
-func (c *contactHistory) addReply(reply rpc.Reply, now sched.Instant) {
-	if reply.Err == nil {
-		c.repliedAt.Store(int64(now))
-	} else if incompatibility, found := errors.AsType[*transport.IncompatibleError](reply.Err); found {
-		c.refusal.Store(&handshakeRefusal{incompatibility.Reason, now})
-	}
-}
 
 // statusReporter describes the node and its alarms to operators and to the authority.
 type statusReporter struct {
@@ -117,11 +93,8 @@ func describePositionConflict(position placement.Position, key identity.PublicKe
 
 // ExplainMissingLease returns the cause for a node that has no lease.
 func (r *statusReporter) ExplainMissingLease() string {
-	isRecent := func(at *atomic.Int64) bool {
-		return at.Load() != 0 && r.runtime.Now().Sub(sched.Instant(at.Load())) < contactRetention
-	}
 	versionConflict := r.DescribeVersionConflict()
-	switch alarms, contacts := r.ListAlarms(), &r.heartbeats.contacts; {
+	switch alarms := r.ListAlarms(); {
 	case len(alarms) > 0:
 		return alarms[0]
 	case versionConflict != "":
@@ -129,7 +102,7 @@ func (r *statusReporter) ExplainMissingLease() string {
 	case r.directory.getTableState() == lifecycle.TableLost:
 		return "its member table is missing or damaged, and it reaches too few members that have one; check its connection, or add a current member to peers.bootstrap; " +
 			"if most members have lost their tables, have the authority run \"fenwick network recover\""
-	case !isRecent(&contacts.repliedAt):
+	case !r.heartbeats.contacts.HasReplyAfter(r.runtime.Now().Add(-contactRetention)):
 		return "it reaches none of its contacts; check its connection, or add a current member to peers.bootstrap"
 	case !r.leases.hasLeaseBasis() && len(r.publisher.GetLocalState().Unanswered) >= quorum.Write:
 		return "the recovery of the network waits for members that have not answered; start them, or have the authority run \"fenwick network recover --assume-stopped\" " +
@@ -142,15 +115,14 @@ func (r *statusReporter) ExplainMissingLease() string {
 
 // DescribeVersionConflict returns how the node's build or network file keeps it from voting, or "".
 func (r *statusReporter) DescribeVersionConflict() string {
-	if r.features.isOutdated() {
+	if r.features.IsOutdated() {
 		return fmt.Sprintf("this node's version is too old: it supports feature levels up to %d, and the network has level %d",
-			r.features.maxLevel, r.features.GetSet().GetFeatureLevel())
+			r.features.MaxLevel, r.features.GetSet().GetFeatureLevel())
 	}
-	refusal := r.heartbeats.contacts.refusal.Load()
-	if refusal == nil || r.publisher.hasLease() || r.runtime.Now().Sub(refusal.receivedAt) >= contactRetention {
+	if r.publisher.hasLease() {
 		return ""
 	}
-	return refusal.reason
+	return r.heartbeats.contacts.FindRefusalAfter(r.runtime.Now().Add(-contactRetention))
 }
 
 // DescribeProcess returns the reply to wire.MethodProbeProcess, without regard to the node's capacity.

@@ -24,7 +24,7 @@ func (noHangs) GetHangTolerance() time.Duration { return 0 }
 // buildDiskReport describes the node's disk. A build that is too old counts as a failure.
 func (n *nodeContext) buildDiskReport() lease.DiskReport {
 	report := lease.DiskReport{IsFailed: n.isUnfit()}
-	if report.IsFailed && !n.features.isOutdated() {
+	if report.IsFailed && !n.features.IsOutdated() {
 		report.HangDuration = n.hangs.MeasureHang()
 	}
 	return report

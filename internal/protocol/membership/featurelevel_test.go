@@ -6,12 +6,17 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/featuregate"
 )
 
 // fixedStatements is a StatementSource that learns nothing from peers.
 type fixedStatements struct {
-	noStatements
+	featuregate.StatementSource
 	set *identity.StatementSet
+}
+
+func newFixedStatements(set *identity.StatementSet) fixedStatements {
+	return fixedStatements{featuregate.New(nil, 0), set}
 }
 
 func (f fixedStatements) GetSet() *identity.StatementSet { return f.set }
@@ -19,7 +24,7 @@ func (f fixedStatements) GetSet() *identity.StatementSet { return f.set }
 // setFeatureLevels gives the member at index a build with maxLevel, and the statement that the network has level.
 func (n *testNetwork) setFeatureLevels(index int, maxLevel, level identity.FeatureLevel) {
 	statement := identity.NewRootIssuer(n.authority).SignStatement(identity.KindFeatureLevel, identity.PublicKey{}, uint64(level), nil)
-	n.services[index].features = featureGate{fixedStatements{set: identity.NewStatementSet([]identity.Statement{statement})}, maxLevel}
+	n.services[index].features = featuregate.New(newFixedStatements(identity.NewStatementSet([]identity.Statement{statement})), maxLevel)
 	n.services[index].ApplyStatements()
 }
 

@@ -87,7 +87,7 @@ func (g *generationSwitcher) replaceTable(snapshot *identity.Snapshot) {
 	store := func(member *identity.Member) {
 		superseded := g.directory.table.FindMember(member.Position())
 		if g.directory.table.StoreMember(member, g.runtime.Now(), g.runtime.WallTime()) {
-			g.grants.revocations.addMember(member, superseded)
+			g.grants.revocations.AddMember(member, superseded)
 		}
 	}
 	isNamed := false

@@ -7,6 +7,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/revoked"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statestore"
 	"github.com/fenwick-commons/fenwick/internal/rules/cleanstop"
@@ -34,7 +35,7 @@ type grantorState struct {
 	matchingHistories []placement.Position
 	// latestEvictions has the last evictions that missedRemovals has counted in this process, in that order.
 	latestEvictions []placement.Position
-	revocations     revocationLog
+	revocations     revoked.Log
 	missedRemovals  missedRemovalsByGrantee
 	// recentEvictions has those of latestEvictions, and of their predecessors, that are at most a lease duration older than the last.
 	recentEvictions []learnedEviction
@@ -65,8 +66,8 @@ func (g *leaseGrantor) noteSilentMembers(silent []*identity.Member) {
 // restoreState applies saved and votes, once the table is loaded.
 func (g *leaseGrantor) restoreState(saved *statefile.State, votes []lease.MemberID) {
 	g.grantor = lease.Grantor{Grantees: saved.Grantees, Votes: votes}
-	g.revocations.restore(saved.Acknowledgements)
-	g.missedRemovals.restoreCounts(saved.MissedRemovals, g.revocations.digest)
+	g.revocations.Restore(saved.Acknowledgements)
+	g.missedRemovals.restoreCounts(saved.MissedRemovals, g.revocations.GetDigest())
 	for _, grantee := range saved.Version2Grantees {
 		g.grantor.RecordGrantee(lease.Grantee{Position: grantee.Position})
 	}
@@ -74,8 +75,8 @@ func (g *leaseGrantor) restoreState(saved *statefile.State, votes []lease.Member
 
 // exportState sets the fields of saved that restoreState reads. The caller holds mutex.
 func (g *leaseGrantor) exportState(saved *statefile.State) {
-	saved.Grantees, saved.Acknowledgements = slices.Clone(g.grantor.Grantees), g.revocations.export()
-	saved.MissedRemovals = g.missedRemovals.exportCounts(g.revocations.digest)
+	saved.Grantees, saved.Acknowledgements = slices.Clone(g.grantor.Grantees), g.revocations.Export()
+	saved.MissedRemovals = g.missedRemovals.exportCounts(g.revocations.GetDigest())
 }
 
 // handleHeartbeat answers wire.MethodHeartbeat from the peer with senderKey.
@@ -108,7 +109,7 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 			reply.Testimony = uint8(g.sealer.restarts.AddHeartbeat(position, request.ProcessID, claim, reply.Leased))
 		}
 		reply.IsInterleaved, known.ProcessID = known.ProcessID != 0 && known.ProcessID != request.ProcessID, request.ProcessID
-		isFit := isDiskFit && g.features.allowsBuild(request.MaxFeatureLevel) && g.checkNotVoid(known.Member, nil) == nil
+		isFit := isDiskFit && g.features.AllowsBuild(request.MaxFeatureLevel) && g.checkNotVoid(known.Member, nil) == nil
 		if known.Member.IsPresent() && known.Member.Incarnation == request.Sender.Incarnation && isFit && !g.directory.table.IsKeyRevoked(senderKey) {
 			known.LastHeardAt, known.SealedSilence = now, 0
 			reply.EvictionSigned = g.grantor.HasVoted(getMemberID(known.Member))
@@ -123,12 +124,12 @@ func (g *leaseGrantor) handleHeartbeat(senderKey identity.PublicKey, request *wi
 func (g *leaseGrantor) getRevocationDigest() wire.Version {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
-	return g.revocations.digest
+	return g.revocations.GetDigest()
 }
 
 // countRevokedGrantors counts the revoked members that subject may regard as present, and that would be on its panel. The caller holds mutex.
 func (g *leaseGrantor) countRevokedGrantors(subject placement.Position) (count int) {
-	revoked := g.revocations.listUnacknowledged(subject)
+	revoked := g.revocations.ListUnacknowledged(subject)
 	if len(revoked) == 0 {
 		return 0
 	}

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
-	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/catchup"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/contacts"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberview"
@@ -64,11 +64,8 @@ type heartbeater struct {
 	retirer   *retirer
 	copier    *removalCountCopier
 
-	contacts    contactHistory
-	lateReplies lateReplySet
-	// tableSources has the members whose tables of sourceGeneration a lost one includes.
-	tableSources     []placement.Position
-	sourceGeneration identity.Generation
+	contacts    contacts.History
+	lateReplies contacts.LateReplies
 	// nextExchangeAt is the earliest time at which a node with a lease acts on a differing table digest.
 	nextExchangeAt sched.Instant
 
@@ -96,7 +93,7 @@ func (h *heartbeater) run() {
 		if !isQuiet {
 			silent = h.runFullRound()
 		}
-		silent = h.lateReplies.removeFrom(silent)
+		silent = h.lateReplies.RemoveFrom(silent)
 		h.grants.noteSilentMembers(silent)
 		h.collector.update(silent)
 		h.copier.startCopy()
@@ -143,7 +140,7 @@ func (h *heartbeater) syncWithAnyMember() {
 }
 
 func (h *heartbeater) observeReply(reply rpc.Reply) {
-	h.contacts.addReply(reply, h.runtime.Now())
+	h.contacts.AddReply(reply, h.runtime.Now())
 }
 
 // runFullRound sends a heartbeat to the panel and to both neighbors. It returns the members that gave no healthy reply.
@@ -218,7 +215,7 @@ func (h *heartbeater) buildRequest(self *identity.Member, panel []*identity.Memb
 	return wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
 		Sender: *self, DiskFailed: disk.IsFailed, HangDuration: disk.HangDuration, PanelSize: uint8(len(panel)), ProcessID: h.processID,
 		PredecessorID: claim.PredecessorID, EarlierID: claim.EarlierID, IntermediateIDs: claim.IntermediateIDs,
-		RevocationDigest: h.grants.getRevocationDigest(), FullDigest: h.directory.computeFullDigest(), NotaryDigest: h.notaries.ComputeDigest(), MaxFeatureLevel: h.features.maxLevel,
+		RevocationDigest: h.grants.getRevocationDigest(), FullDigest: h.directory.computeFullDigest(), NotaryDigest: h.notaries.ComputeDigest(), MaxFeatureLevel: h.features.MaxLevel,
 	})
 }
 
@@ -269,7 +266,7 @@ func (h *heartbeater) runRound(self *identity.Member, panel, targets []*identity
 		if h.isInterleaved = h.isInterleaved || reply.IsInterleaved; h.isReplierFit(reply) {
 			silent = slices.DeleteFunc(silent, func(member *identity.Member) bool { return member == message.Peer })
 		}
-		if reply.IsTableEstablished && h.directory.getTableState() == lifecycle.TableLost && h.recoverTable(message.Peer, reply) {
+		if reply.IsTableEstablished && h.directory.getTableState() == lifecycle.TableLost && h.catchUp.RecoverTable(message.Peer, reply) {
 			h.publisher.heartbeatSignal.Notify() // The panel of this round is from the lost table.
 			return nil, false
 		}
@@ -311,6 +308,12 @@ func decodeHeartbeatReply(message rpc.Reply) *wire.HeartbeatReply {
 		return reply
 	}
 	return nil
+}
+
+func (h *heartbeater) addLateReply(message rpc.Reply) {
+	if reply := decodeHeartbeatReply(message); reply != nil && h.isReplierFit(reply) {
+		h.lateReplies.Add(reply.Position)
+	}
 }
 
 // addLateReplies takes over a finished round, so that a lease survives a panel that is slower than the heartbeat interval.

@@ -113,7 +113,7 @@ func (l *leaseHolder) addPanelReply(round *lease.Round, position placement.Posit
 	l.grants.notePanelHistory(position, reply)
 	l.sealer.addTestimony(from, cleanstop.Testimony(reply.Testimony))
 	localState, now, expiry := *l.publisher.GetLocalState(), l.runtime.Now(), round.SentAt.Add(l.network.LeaseDuration())
-	if isLate && !localState.HasLease(now) || !l.directory.tableState.AllowsLeases() || l.directory.findOtherPosition() != nil || l.features.isOutdated() {
+	if isLate && !localState.HasLease(now) || !l.directory.tableState.AllowsLeases() || l.directory.findOtherPosition() != nil || l.features.IsOutdated() {
 		return
 	}
 	if reply.IsInterleaved {

@@ -57,7 +57,7 @@ func (m *recordMerger) storeMember(member *identity.Member) bool {
 		return false
 	}
 	m.state.NoteChange()
-	m.grants.revocations.addMember(member, previous)
+	m.grants.revocations.AddMember(member, previous)
 	m.directory.recovery.AddMember(member)
 	m.voter.noteMember(member)
 	localState := m.publisher.GetLocalState()

@@ -144,3 +144,11 @@ func (p *catchUpProgress) EndTombstoneWait() {
 		p.publisher.coverageSignal.Notify()
 	}
 }
+
+func (p *catchUpProgress) EstablishTable(generation identity.Generation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.directory.table.Generation == generation {
+		p.directory.establishTable()
+	}
+}

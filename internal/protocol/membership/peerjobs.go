@@ -24,10 +24,12 @@ type peerJobNode struct {
 	leases       *leaseHolder
 	grants       *leaseGrantor
 	disputes     *disputeResolver
+	retirer      *retirer
 	heartbeats   *heartbeater
 }
 
 func (n *peerJobNode) RefreshView() *View  { return n.views.refreshView() }
+func (n *peerJobNode) ApplyRetirements()   { n.retirer.applyIfSnapshotExists() }
 func (n *peerJobNode) HasLease() bool      { return n.hasLease() }
 func (n *peerJobNode) HasLeaseBasis() bool { return n.leases.hasLeaseBasis() }
 func (n *peerJobNode) SaveChanges() error  { return n.state.SaveChanges() }
@@ -45,7 +47,7 @@ func (n *peerJobNode) IsReachingPanel() bool {
 func (n *peerJobNode) ListRevokedPositions() []placement.Position {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	return slices.Clone(n.grants.revocations.positions)
+	return slices.Clone(n.grants.revocations.ListPositions())
 }
 
 func (n *peerJobNode) GetViewInterval() time.Duration {

@@ -124,7 +124,7 @@ func (p *statePersister) adoptBase(base *memberbase.Base, removed []placement.Po
 		p.directory.table.RemoveMember(position)
 	}
 	for _, revocation := range p.directory.table.ListEveryRevocation() {
-		p.grants.revocations.addMember(revocation, nil)
+		p.grants.revocations.AddMember(revocation, nil)
 	}
 	p.state.NoteChange()
 }

@@ -91,7 +91,7 @@ func (c *removalCountCopier) listUncounted() (subjects []placement.Position) {
 // computeRemovalDigest returns wire.GetMissedRemovals.RemovalDigest. The caller holds mutex.
 func (c *removalCountCopier) computeRemovalDigest() wire.Version {
 	c.views.flushView()
-	return c.publisher.GetLocalState().ComputeActiveDigest() ^ c.directory.table.GetTombstoneDigest() ^ c.grants.revocations.digest
+	return c.publisher.GetLocalState().ComputeActiveDigest() ^ c.directory.table.GetTombstoneDigest() ^ c.grants.revocations.GetDigest()
 }
 
 // copyCounts asks the holders of the counts of subjects once.

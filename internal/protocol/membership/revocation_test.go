@@ -23,7 +23,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	if err := signer.ApplyRevocations([]identity.Member{identity.NewRevocation(n.authority, n.certificates[2], identity.RevocationLost)}); err != nil {
 		t.Fatal(err)
 	}
-	signer.grants.revocations.noteHeartbeat(subject, n.services[1].grants.getRevocationDigest())
+	signer.grants.revocations.NoteHeartbeat(subject, n.services[1].grants.getRevocationDigest())
 	expectCount("after a heartbeat without the revocation", 1)
 	n.scheduler.RunFor(8 * time.Second)
 	expectCount("after heartbeats with it", 0)
@@ -35,7 +35,7 @@ func TestRevocationCountsUntilTheSubjectHasIt(t *testing.T) {
 	n.restartAfterPowerLoss(0)
 	signer = n.services[0]
 	expectCount("after a second revocation and a restart", 1)
-	if actual := signer.grants.revocations.listUnacknowledged(subject); actual[0] != n.certificates[3].Position {
+	if actual := signer.grants.revocations.ListUnacknowledged(subject); actual[0] != n.certificates[3].Position {
 		t.Errorf("the subject may lack the revocation of %v, expected the second", actual)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/featuregate"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/gossip"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/probe"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/recovery"
@@ -48,7 +49,7 @@ type Config struct {
 	// ShouldRejoin makes a node that has finished a leave join again.
 	ShouldRejoin bool
 	// Statements, unless nil, has the network's feature level, and MaxFeatureLevel is that of the build.
-	Statements      StatementSource
+	Statements      featuregate.StatementSource
 	MaxFeatureLevel identity.FeatureLevel
 	// Notaries may be nil.
 	Notaries NotaryRelay
@@ -216,7 +217,7 @@ func (s *Service) ApplyStatements() {
 	if s.recovery.ApplyLosses(s.features.GetSet()) {
 		s.views.deferChange()
 	}
-	if s.features.isOutdated() {
+	if s.features.IsOutdated() {
 		s.updateLocalState(func(localState *LocalState) { localState.LeaseExpiry = 0 })
 	}
 }

@@ -27,7 +27,7 @@ func TestVoidCertificateGetsNoLeaseAndNoEntry(t *testing.T) {
 	body := identity.EncodeKeptCertificates(n.certificates[kept : kept+1])
 	revocation := identity.NewRootIssuer(n.authority).SignStatement(identity.KindRegistrarRevocation, registrar.Public(), 1, body)
 	for _, service := range n.services[:early] {
-		service.features.StatementSource = fixedStatements{set: identity.NewStatementSet([]identity.Statement{revocation})}
+		service.features.StatementSource = newFixedStatements(identity.NewStatementSet([]identity.Statement{revocation}))
 	}
 	n.startMember(late)
 	n.scheduler.RunFor(n.services[0].network.LeaseDuration())

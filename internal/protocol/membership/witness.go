@@ -20,7 +20,7 @@ func (g *leaseGrantor) recordGrantee(heartbeat *wire.Heartbeat) {
 		return
 	}
 	isReset := heartbeat.FullDigest == g.directory.table.ComputeFullDigest() && g.missedRemovals.resetCounts(grantee.Position)
-	if isAcknowledged := g.revocations.noteHeartbeat(grantee.Position, heartbeat.RevocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged || isReset {
+	if isAcknowledged := g.revocations.NoteHeartbeat(grantee.Position, heartbeat.RevocationDigest); grantor.RecordGrantee(grantee) || isAcknowledged || isReset {
 		g.state.NoteChange()
 	}
 }
@@ -33,7 +33,7 @@ func (g *leaseGrantor) dropFormerGrantees() {
 		return stored == nil || !stored.Member.IsPresent() || !view.IsOnPanel(known.Position)
 	})
 	g.sealer.updatePanelsLocked()
-	maps.DeleteFunc(g.revocations.acknowledgedCounts, func(position placement.Position, _ int) bool { return grantor.FindGrantee(position) == nil })
+	g.revocations.DropGrantees(func(position placement.Position) bool { return grantor.FindGrantee(position) == nil })
 	maps.DeleteFunc(g.missedRemovals, func(position placement.Position, _ lease.MissedRemovals) bool {
 		return grantor.FindGrantee(position) == nil && !needsMissedRemovals(view, position)
 	})
@@ -46,7 +46,7 @@ func (g *leaseGrantor) buildVote(subject *identity.Member) wire.EvictReply {
 		return wire.EvictReply{IsWitness: true}
 	}
 	vote := wire.EvictReply{IsWitness: true, RevokedCount: uint8(g.countRevokedGrantors(subject.Position()))}
-	vote.UnacknowledgedCount = uint8(min(len(g.revocations.listUnacknowledged(subject.Position())), quorum.PanelSize))
+	vote.UnacknowledgedCount = uint8(min(len(g.revocations.ListUnacknowledged(subject.Position())), quorum.PanelSize))
 	if missed, found := g.missedRemovals[subject.Position()]; found {
 		vote.UnacknowledgedCount = min(vote.UnacknowledgedCount, missed.RevokedCount)
 		if missed.RevokedCount == 0 {
@@ -60,7 +60,7 @@ func (g *leaseGrantor) buildVote(subject *identity.Member) wire.EvictReply {
 	wasActive := func(member identity.Summary) bool { // State disregards an eviction.
 		return member.State == identity.StateActive || member.Position == g.position
 	}
-	vote.IsWitness = g.hasEveryEviction() && slices.Contains(g.selectPanelWith(subject.Position(), g.revocations.positions, wasActive), g.position)
+	vote.IsWitness = g.hasEveryEviction() && slices.Contains(g.selectPanelWith(subject.Position(), g.revocations.ListPositions(), wasActive), g.position)
 	vote.IsNewcomer = g.directory.getSelf().GetRelativeIncarnation() > 0 || g.directory.getSelf().GetStateSequence() > 0 // Every member knows a founder's first state.
 	return vote
 }

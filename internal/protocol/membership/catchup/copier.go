@@ -1,5 +1,5 @@
-// Package catchup copies what a node has missed, or lost with its disk: the tables of its panel at the start of each lease, old tombstones,
-// and the tables of the members whose activations it has missed. The heartbeat task starts each copy.
+// Package catchup copies what a node has missed, or lost with its disk: a lost table, the tables of its panel at the start of each lease,
+// old tombstones, and the tables of the members whose activations it has missed. The heartbeat task starts each copy.
 //
 // Invariants:
 //   - It reports a copy to Progress only after the peer has answered every request, and has supplied no eviction that remains unconfirmed.
@@ -33,6 +33,8 @@ type Status struct {
 // Progress has what the node is known to have copied. leasedAt is Status.LeasedAt from before a copy.
 type Progress interface {
 	GetStatus() Status
+	// EstablishTable follows the recovery of a lost table from peers of generation.
+	EstablishTable(generation identity.Generation)
 	// NoteMostTables follows the copy of over half of the panel's tables, NoteCurrentTable that of all, and NoteCopyEnded any end of that copy.
 	NoteMostTables(leasedAt sched.Instant)
 	NoteCurrentTable(leasedAt sched.Instant)
@@ -60,6 +62,9 @@ type Table interface {
 // Node is what a Copier needs of the node's other jobs.
 type Node interface {
 	HasLease() bool
+	RefreshView() *memberview.View
+	// ApplyRetirements applies the latest membership snapshot, if there is one.
+	ApplyRetirements()
 	// SendHeartbeat returns nil unless peer has answered.
 	SendHeartbeat(peer *identity.Member) *wire.HeartbeatReply
 	// MergeTombstones stores those of members, a reply of peer, that verify. StoreTombstones stores all of confirmed.
@@ -94,6 +99,9 @@ type Copier struct {
 	// syncLeasedAt is the LeasedAt of the latest tableSyncRun. Only the heartbeat task uses it.
 	syncLeasedAt                                                    sched.Instant
 	isPullingTombstones, isRestoringTombstones, isPollingActivators atomic.Bool
+	// tableSources has the members whose tables of sourceGeneration a lost one includes. Only the heartbeat task uses them.
+	tableSources     []placement.Position
+	sourceGeneration identity.Generation
 	// If hasFailed, the last copyEveryTable has ended at the member at failedPosition. isPollingActivators protects both.
 	failedPosition placement.Position
 	hasFailed      bool

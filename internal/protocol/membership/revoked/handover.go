@@ -1,5 +1,5 @@
-// Package revoked has what follows a revocation outside the table: its delivery to the members, the revoked node's view of the network
-// for its hand-over, and the allowance that each receiver gives that node.
+// Package revoked has what follows a revocation outside the table: its delivery, the log of who has learned of it, the revoked node's
+// view of the network for its hand-over, and the allowance that each receiver gives that node.
 //
 // Invariants:
 //   - A revoked node saves its revocation before it acknowledges it.

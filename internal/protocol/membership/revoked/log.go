@@ -1,4 +1,4 @@
-package membership
+package revoked
 
 import (
 	"maps"
@@ -15,8 +15,8 @@ import (
 // The authority cannot tell a partition from a loss. So a revoked member, unlike an evicted one, may hold a lease and give leased grants
 // to every member that has not learned of the revocation.
 
-// revocationLog has the revocations in the table, and which of them each grantee is known to have. It performs no I/O.
-type revocationLog struct {
+// Log has the revocations in the table, and which of them each grantee is known to have. It performs no I/O.
+type Log struct {
 	// positions is in the order in which the table stored the revocations.
 	positions []placement.Position
 	digest    wire.Version
@@ -24,8 +24,8 @@ type revocationLog struct {
 	acknowledgedCounts map[placement.Position]int
 }
 
-// addMember must be called with every record that the table stores, and the one that it supersedes, or nil.
-func (l *revocationLog) addMember(member, previous *identity.Member) {
+// AddMember must be called with every record that the table stores, and the one that it supersedes, or nil.
+func (l *Log) AddMember(member, previous *identity.Member) {
 	if member.State != identity.StateRevoked {
 		return
 	}
@@ -37,8 +37,8 @@ func (l *revocationLog) addMember(member, previous *identity.Member) {
 	}
 }
 
-// noteHeartbeat records that the member at position has the revocations with digest, and reports whether that is new.
-func (l *revocationLog) noteHeartbeat(position placement.Position, digest wire.Version) (isChanged bool) {
+// NoteHeartbeat records that the member at position has the revocations with digest, and reports whether that is new.
+func (l *Log) NoteHeartbeat(position placement.Position, digest wire.Version) (isChanged bool) {
 	if digest != l.digest || l.acknowledgedCounts[position] == len(l.positions) {
 		return false
 	}
@@ -49,14 +49,14 @@ func (l *revocationLog) noteHeartbeat(position placement.Position, digest wire.V
 	return true
 }
 
-// export returns nil if there is nothing to save. It leaves out the grantees that lack more revocations than a panel has members.
-func (l *revocationLog) export() *statefile.Acknowledgements {
+// Export returns nil if there is nothing to save. It leaves out the grantees that lack more revocations than a panel has members.
+func (l *Log) Export() *statefile.Acknowledgements {
 	if len(l.acknowledgedCounts) == 0 {
 		return nil
 	}
 	saved, latestCount := &statefile.Acknowledgements{Digest: l.digest}, 0
 	for _, position := range slices.SortedFunc(maps.Keys(l.acknowledgedCounts), placement.Position.Compare) {
-		if missingCount := len(l.listUnacknowledged(position)); missingCount <= quorum.PanelSize {
+		if missingCount := len(l.ListUnacknowledged(position)); missingCount <= quorum.PanelSize {
 			saved.Grantees, latestCount = append(saved.Grantees, statefile.Acknowledgement{Position: position, MissingCount: uint8(missingCount)}), max(latestCount, missingCount)
 		}
 	}
@@ -64,8 +64,8 @@ func (l *revocationLog) export() *statefile.Acknowledgements {
 	return saved
 }
 
-// restore follows the loading of the table. If that has other revocations than at the save, no grantee is known to have any.
-func (l *revocationLog) restore(saved *statefile.Acknowledgements) {
+// Restore follows the loading of the table. If that has other revocations than at the save, no grantee is known to have any.
+func (l *Log) Restore(saved *statefile.Acknowledgements) {
 	if saved == nil || saved.Digest != l.digest {
 		return
 	}
@@ -76,7 +76,18 @@ func (l *revocationLog) restore(saved *statefile.Acknowledgements) {
 	}
 }
 
-// listUnacknowledged returns the revoked members that the member at position may still regard as present.
-func (l *revocationLog) listUnacknowledged(position placement.Position) []placement.Position {
+// ListUnacknowledged returns the revoked members that the member at position may still regard as present.
+func (l *Log) ListUnacknowledged(position placement.Position) []placement.Position {
 	return l.positions[l.acknowledgedCounts[position]:]
+}
+
+// GetDigest covers every revocation.
+func (l *Log) GetDigest() wire.Version { return l.digest }
+
+// ListPositions returns the revoked members. The caller must not modify the result.
+func (l *Log) ListPositions() []placement.Position { return l.positions }
+
+// DropGrantees forgets the acknowledgements of the members for which isFormer is true.
+func (l *Log) DropGrantees(isFormer func(placement.Position) bool) {
+	maps.DeleteFunc(l.acknowledgedCounts, func(position placement.Position, _ int) bool { return isFormer(position) })
 }
