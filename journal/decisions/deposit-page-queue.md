@@ -18,6 +18,18 @@
 
 **Private keys.** The page ports the rules of `platform/secrets`, and reads the whole file before it sends a byte. The gateway cannot do that: it sees one chunk at a time, after the earlier ones are permanent. `TestDepositPageRefusesTheSameFiles` runs that package's samples in a browser. DER, TOML and invitations are matched by patterns instead of parsers.
 
+## Measurements
+
+Headless Chromium, 20 nodes, a file of 200 MB, one run each on an overloaded machine. The faults were 3 members paused for 30 s, and the gateway killed for 5 s. The download had only the latter. The receipts verified, and the downloads were equal.
+
+| | Without faults | With them | Peak JavaScript heap |
+| --- | --- | --- | --- |
+| Upload | 15.8 s | 39.1 s | 77 MB |
+| Full check, without a rate limit | 0.8 s | 34.8 s | 10 MB |
+| Download | 5.3 s | 9.7 s | 50 MB |
+
+A chunk's first attempt at a stalled group still holds one of the four requests until the gateway gives up, after about 5 s. A deposit keeps a description of each chunk, which its tree needs, and a check up to 100,000 keys besides those of blocks with links.
+
 ## Bugs of the page
 
 - **K165.** "Check every part" continued the sample's check, so 64 of 67 results were old, and shown as just proved: green with 3 of 12 nodes killed. Each check now starts empty, and one that lasts over a minute gives its interval instead of "just". It costs 64 more proofs.

@@ -57,6 +57,7 @@ func TestFullCheckOfDepositPageRepeatsNoEarlierProof(t *testing.T) {
 	b.expectVerdict("sample-after-return", "", "Only a sample")
 	b.pressKeyOn("check-all", kb.Enter)
 	b.expectVerdict("check-after-return", "good", "all of its 67 parts")
+	b.waitForValue(`/to answer, at \d/.test(document.body.innerText)`, "true")
 }
 
 // stallingGateway is a gateway that can stop and start at one address, and whose node fails every request for one key.
@@ -225,6 +226,23 @@ func TestDepositPageSendsASecretOnlyForItsName(t *testing.T) {
 	}
 	b.pressKeyOn("deposit-button", kb.Enter)
 	b.waitForValue("document.body.innerText", "second.tar is saved")
+}
+
+func TestDepositPageDoesNotWaitForANotaryThatDoesNotExist(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	if b == nil {
+		t.Skip("needs chromium on PATH")
+	}
+	g := startStallingGateway(t)
+	g.LacksNotary = true
+	path, _ := writeRandomFile(t, "letter.txt", 100)
+	b.openPage(g.server.URL + "/deposit")
+	b.runSteps(chromedp.SetUploadFiles("#file", []string{path}))
+	b.pressKeyOn("deposit-button", kb.Enter)
+	b.waitForPage("no-notary", "none of the archive's notaries", "Take one without a notary")
+	b.pressKeyOn("unnotarized-receipt", kb.Enter)
+	b.waitForPage("unnotarized", "weaker evidence")
 }
 
 // simulateQueue is a JavaScript function that runs a queue of itemCount items in virtual time. Each attempt takes 0.1 s, and gets

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -143,6 +144,30 @@ func TestHealthOfIsolatedAndDeadNode(t *testing.T) {
 	waitForStatus(t, nodes[1], " ok\n", "cannot reach 1 of the 7", "Nothing to do")
 	requireWithinMinute(t, startTime)
 	b.waitForDashboard("isolated", nodes[0], "critical", "Check its internet connection")
+
+	// Its failed upload blames nobody, and is forgotten with the isolation.
+	if _, err := connectClient(t, nodes[0]).Put(createContext(t), []byte("record")); err == nil {
+		t.Fatal("an isolated node has saved a record")
+	}
+	if output := runCommand(t, "status", "--gateway", nodes[0].Gateway); !strings.Contains(output, "uploads failed") || strings.Contains(output, "responsible") {
+		t.Errorf("expected a failed upload without responsible members in:\n%s", output)
+	}
+	cluster.runDevnet("heal")
+	var status api.Status
+	waitUntil(t, func() (err error) {
+		status, err = nodes[0].FetchStatus(t.Context())
+		if err == nil && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == health.CodeIsolated }) {
+			return errors.New("the node is still isolated")
+		}
+		return err
+	})
+	if status.Health != api.HealthOK {
+		t.Errorf("after the isolation the problems are %+v, expected none that needs attention", status.Problems)
+	}
+	b.waitForDashboard("reconnected", nodes[0], "ok")
+	if b != nil {
+		b.waitForValue(`document.getElementById("disk-bar").getBoundingClientRect().bottom < 400`, "true") // It is in a phone's first view.
+	}
 	cluster.runDevnet("kill", nodes[0].Name)
 	requireFailure(t, "no node is running at "+nodes[0].Gateway, "status", "--data-dir", nodes[0].DataDirectory)
 	b.waitForDashboard("one-down", nodes[1], "ok", "Enough copies remain")

@@ -27,6 +27,9 @@ func WriteNetworkStatus(output io.Writer, status api.NetworkStatus) error {
 	}
 	table.addVersions(status)
 	table.addRow("Disks", "%s", formatUsage(status.UsedBytes, status.CapacityBytes))
+	if unusableBytes := status.RawCapacityBytes - status.CapacityBytes; unusableBytes > status.RawCapacityBytes/100 {
+		table.addRow("", "another %s cannot be used, because uploads fail once the fullest members are full", formatBytes(unusableBytes))
+	}
 	table.addDomains(status.Domains)
 	table.addUploads(status.Uploads)
 	table.addRow("Surplus", "%s", formatSurplus(status.SurplusCount, status.SurplusBytes, status.SurplusAgeSeconds))

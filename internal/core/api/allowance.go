@@ -35,7 +35,7 @@ func (e *AllowanceError) Error() string {
 type Uploads struct {
 	// UploadedBytes is the sum of the members' own counts.
 	UploadedBytes int64 `json:"uploaded_bytes"`
-	// FullInSeconds is the time until the disks are full at that rate. It is nil without uploads.
+	// FullInSeconds is the time until uploads fail for lack of space at that rate. It is nil without uploads.
 	FullInSeconds *int64 `json:"full_in_seconds"`
 	// TopUploaders has the members that are over their allowances, and then those with the highest counts.
 	TopUploaders []Uploader `json:"top_uploaders"`

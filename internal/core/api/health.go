@@ -114,6 +114,8 @@ type NetworkStatus struct {
 	SurplusBytes      int64          `json:"surplus_bytes"`
 	SurplusAgeSeconds int64          `json:"surplus_age_seconds"`
 	BlockedCellCount  int            `json:"blocked_cell_count"`
+	// RawCapacityBytes is the sum of the members' capacities, whereas CapacityBytes is what their shares take until uploads fail.
+	RawCapacityBytes int64 `json:"raw_capacity_bytes"`
 	// UnwritableShare is the fraction of all keys whose group has too many members that are full, unreachable or without a disk.
 	UnwritableShare float64        `json:"unwritable_share"`
 	RecentRequests  RecentRequests `json:"recent_requests"`

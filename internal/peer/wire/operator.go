@@ -25,7 +25,7 @@ const (
 type Report struct {
 	_        struct{} `cbor:",toarray"`
 	Position placement.Position
-	// Health is empty in the report that stands for a member that did not reply.
+	// Health leaves out the problems about other members, except from 216cdb68. It is empty in the report that stands for a member that did not reply.
 	Health   api.Health
 	Problems []api.ProblemCode
 	Version  string

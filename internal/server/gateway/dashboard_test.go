@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
 )
 
@@ -78,22 +79,40 @@ func renderPage(t *testing.T, url string) string {
 	return string(must(exec.CommandContext(ctx, browser, arguments...).Output()))
 }
 
-func TestDashboardInBrowser(t *testing.T) {
+// newBlockedNode returns a node with 20 cells that a neighbor and a distant member block.
+func newBlockedNode() *fakenode.Node {
 	node := fakenode.New()
 	node.Members = newMembers(256)
+	blockers := []api.BlockingMember{{Position: placement.Position{3}, Reason: "<b>timeout</b>"}, {Position: placement.Position{0x80}, Reason: "disk is full"}}
 	node.Status = api.Status{
 		Position: placement.Position{2}, RingPositions: node.Members[2].RingPositions, State: identity.StateActive, Voting: true, ActiveMemberCount: 256,
 		Responsibility: record.RangeSet{{Last: record.Key{0x40}}}, UsedBytes: 1 << 30, CapacityBytes: 4 << 30, RecordCount: 2000, SurplusCount: 1234,
-		BlockedCells: []api.BlockedCell{{RecordCount: 1234, Reason: "5 of 7 proofs", Members: []api.BlockingMember{{Position: placement.Position{3}, Reason: "<b>timeout</b>"}}}},
+		BlockedCells: append(slices.Repeat([]api.BlockedCell{{RecordCount: 60, Reason: "5 of 7 proofs", Members: blockers}}, 20), api.BlockedCell{RecordCount: 34, Reason: "damaged"}),
 	}
-	page := renderPage(t, "http://"+startGateway(t, New(Config{Node: node}))+"/")
-	for _, expected := range []string{"1.0 GiB of 4.0 GiB (25%)", "1,234 records", "25% of all keys", "magnified", "5 of 7 proofs", "03000000</code> &lt;b&gt;timeout&lt;/b&gt;", "active, blocks pruning", "0 records pruned"} {
-		if !strings.Contains(page, expected) {
-			t.Errorf("page lacks %q", expected)
+	return node
+}
+
+func TestDashboardInBrowser(t *testing.T) {
+	page := renderPage(t, "http://"+startGateway(t, New(Config{Node: newBlockedNode()}))+"/")
+	for expected, expectedCount := range map[string]int{
+		"1.0 GiB of 4.0 GiB (25%)": 1, "1,234 records": 1, "25% of all keys": 1, "magnified": 1, "0 records pruned": 1, "Address": 0, "NaN": 0,
+		"03000000</code> &lt;b&gt;timeout&lt;/b&gt;": 1, "1,200 records in 20 ranges": 2, "damaged": 1, "active, blocks pruning": 2, "80000000</code></td>": 1,
+	} {
+		if count := strings.Count(page, expected); count != expectedCount {
+			t.Errorf("page has %q %d times, expected %d", expected, count, expectedCount)
 		}
 	}
-	if strings.Contains(page, "NaN") || t.Failed() {
+	if t.Failed() {
 		t.Errorf("page is not as expected:\n%s", page)
+	}
+}
+
+func TestDashboardOfIsolatedNodeBlamesNobody(t *testing.T) {
+	node := newBlockedNode()
+	node.Status.Problems, node.Status.UnreachableNeighbors = []api.Problem{{Code: health.CodeIsolated}}, []placement.Position{{3}, {4}}
+	page := renderPage(t, "http://"+startGateway(t, New(Config{Node: node}))+"/")
+	if !strings.Contains(page, "until this node reaches the network") || strings.Contains(page, "unreachable") || strings.Contains(page, "blocks pruning") || strings.Contains(page, "timeout") {
+		t.Errorf("expected a page that names no member as faulty, got:\n%s", page)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
-// evaluateDomains describes the failure domains of the present members on ring.
-func evaluateDomains(ring *placement.Ring, members []*identity.Member, reports map[placement.Position]*wire.Report) api.Domains {
+// evaluateDomains describes the failure domains of the present members on ring. storedHoldings has the keys of each, stalled or not.
+func evaluateDomains(ring *placement.Ring, members []*identity.Member, reports map[placement.Position]*wire.Report, storedHoldings []Spans) api.Domains {
 	certificates, names := make([]*identity.Certificate, len(members)), map[placement.Position]string{}
 	for index, member := range members {
 		certificates[index], names[member.Position()] = &member.Certificate, member.Certificate.GetDomain()
@@ -23,11 +23,14 @@ func evaluateDomains(ring *placement.Ring, members []*identity.Member, reports m
 		return domains
 	}
 	loss := &api.DomainLoss{DomainSize: census.Largest}
-	var holdings, refusals []Spans
-	for _, member := range members {
+	var holdings, storedOutside, refusals []Spans
+	for index, member := range members {
 		report, isLost := reports[member.Position()], names[member.Position()] == loss.Name
 		if report != nil && !isLost {
 			holdings = append(holdings, UnpackSpans(report.Held))
+		}
+		if !isLost {
+			storedOutside = append(storedOutside, storedHoldings[index])
 		}
 		if isLost || report != nil && refusesWrites(report) {
 			refusals = append(refusals, NewSpans(ring.FindResponsibility(member.Position())))
@@ -49,7 +52,11 @@ func evaluateDomains(ring *placement.Ring, members []*identity.Member, reports m
 			domains.ViolatingKeyShare += NewSpan(cell.Range).GetShare()
 		}
 	}
-	if lostShare := loss.RemainingCopyShares[0]; lostShare > 0 {
+	lostShare := loss.RemainingCopyShares[0]
+	if lostShare > 0 && len(members) >= minLargeMemberCount { // Somewhere all other holders are always stalled.
+		lostShare = countCopies(Span{End: pointCount}, storedOutside)[0]
+	}
+	if lostShare > 0 {
 		domains.Warnings = append(domains.Warnings,
 			fmt.Sprintf("%s of all keys have no live copy outside domain %q.", FormatShare(lostShare), loss.Name))
 	}

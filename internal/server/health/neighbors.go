@@ -259,6 +259,13 @@ func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, rep
 	}
 }
 
+// DoubtFailures makes the next round decide anew about each neighbor that is down. It is for the end of the node's own isolation.
+func (t *Tracker) DoubtFailures() {
+	for _, member := range t.order {
+		member.failureCount = min(member.failureCount, downFailureCount-1)
+	}
+}
+
 // GetVersion returns the version that the neighbor at position last reported, if any.
 func (t *Tracker) GetVersion(position placement.Position) string {
 	if member := t.neighbors[position]; member != nil {

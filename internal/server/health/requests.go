@@ -64,8 +64,10 @@ type requestBucket struct {
 type RequestCounter struct {
 	// newSuccessCount is the successes that are in no bucket yet.
 	newSuccessCount atomic.Int64
-	mutex           sync.Mutex // protects buckets
+	mutex           sync.Mutex // protects the fields below
 	buckets         []requestBucket
+	// Failures before ignoredUntil do not count.
+	ignoredUntil sched.Instant
 }
 
 // AddSuccess takes no lock and reads no clock. The success dates from the next call of GetOutcomes.
@@ -75,11 +77,25 @@ func (c *RequestCounter) AddSuccess() { c.newSuccessCount.Add(1) }
 func (c *RequestCounter) AddFailure(now sched.Instant, members []api.BlockingMember) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if now < c.ignoredUntil {
+		return
+	}
 	c.expireBuckets(now)
 	bucket := c.getBucket(now)
 	bucket.failureCount++
 	for _, member := range members {
 		bucket.members.addFailures(member, 1)
+	}
+}
+
+// ForgetFailures discards the failures so far, and those of the requests that are still running at now. Their cause has ended.
+func (c *RequestCounter) ForgetFailures(now sched.Instant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ignoredUntil = now.Add(api.RequestTimeout)
+	for index := range c.buckets {
+		c.buckets[index].failureCount = 0
+		clear(c.buckets[index].members)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
-	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
@@ -19,12 +18,11 @@ const (
 
 // SummarizeUploads describes the uploads of members in the last period, from the reports of a survey.
 func SummarizeUploads(
-	members []*identity.Member, reports []wire.Report, isOverAllowance func(placement.Position) bool, period time.Duration,
+	members []*identity.Member, reports []wire.Report, room Room, isOverAllowance func(placement.Position) bool, period time.Duration,
 ) api.Uploads {
-	uploads, uploadedBytes, freeBytes := api.Uploads{TopUploaders: []api.Uploader{}}, map[placement.Position]int64{}, 0.0
+	uploads, uploadedBytes := api.Uploads{TopUploaders: []api.Uploader{}}, map[placement.Position]int64{}
 	for _, report := range reports {
 		uploadedBytes[report.Position] = max(report.UploadedBytes, 0)
-		freeBytes += float64(report.CapacityBytes - report.UsedBytes + report.SurplusBytes)
 	}
 	for _, member := range members {
 		uploader := api.Uploader{
@@ -46,7 +44,7 @@ func SummarizeUploads(
 	})
 	uploads.TopUploaders = uploads.TopUploaders[:min(len(uploads.TopUploaders), maxTopUploaderCount)]
 	if uploads.UploadedBytes > 0 {
-		periodCount := max(freeBytes, 0) / (float64(uploads.UploadedBytes) * quorum.GroupSize)
+		periodCount := room.GrowthBytes / float64(uploads.UploadedBytes)
 		uploads.FullInSeconds = new(int64(min(periodCount*period.Seconds(), maxFullInSeconds)))
 	}
 	return uploads

@@ -173,6 +173,9 @@ func (s *Service) assessNode() Snapshot {
 	if damage.ReplacedCount > 0 {
 		status.LastReplacedAt = time.Unix(damage.ReplacedAt, 0).UTC()
 	}
+	if coverage.IsIsolated {
+		status.RecentRequests.Uploads.Members, status.RecentRequests.Reads.Members = nil, nil
+	}
 	isSurplusOverdue := surplusAge > s.Network.Scale(reclaimTimeout)
 	for index, cell := range status.BlockedCells {
 		status.BlockedCells[index].IsWaiting = !isSurplusOverdue && health.HasTransientCause(cell)

@@ -88,8 +88,19 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 			heldBytes, heldShare = heldBytes+float64(report.HeldBytes), heldShare+health.UnpackSpans(report.Held).GetShare()
 		}
 	}
-	if s.coverage = s.tracker.ComputeCoverage(held); heldShare > 0 {
+	if s.updateCoverage(held); heldShare > 0 {
 		s.progress.archiveBytes = heldBytes / heldShare
+	}
+}
+
+// updateCoverage needs s.mutex. What has failed during an isolation says nothing about other members, so the end of one discards that.
+func (s *Service) updateCoverage(held health.Spans) {
+	wasIsolated := s.coverage.IsIsolated
+	if s.coverage = s.tracker.ComputeCoverage(held); wasIsolated && !s.coverage.IsIsolated {
+		s.tracker.DoubtFailures()
+		s.uploads.ForgetFailures(s.Runtime.Now())
+		s.reads.ForgetFailures(s.Runtime.Now())
+		s.coverage, s.replicatedAt = s.tracker.ComputeCoverage(held), s.Runtime.Now()
 	}
 }
 
@@ -146,7 +157,7 @@ func listProblemCodes(problems []api.Problem) (codes []api.ProblemCode) {
 func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 	status := &snapshot.Status
 	report := wire.Report{
-		Position: status.Position, Health: status.Health, Version: status.Version, MaxFeatureLevel: status.MaxFeatureLevel,
+		Position: status.Position, Health: health.SelectOwnHealth(status.Problems), Version: status.Version, MaxFeatureLevel: status.MaxFeatureLevel,
 		Held: health.NewSpans(snapshot.Held).Pack(), UsedBytes: status.UsedBytes, CapacityBytes: status.UsableCapacityBytes,
 		SurplusCount: status.SurplusCount, SurplusBytes: status.SurplusBytes, SurplusAgeSeconds: status.SurplusAgeSeconds, BlockedCellCount: len(status.BlockedCells),
 	}

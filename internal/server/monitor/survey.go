@@ -35,8 +35,9 @@ func (s *Service) SurveyNetwork() api.NetworkStatus {
 	ring, reports := s.TakeSnapshot().View.Ring, s.collectReports(members, s.Runtime.Now().Add(surveyTimeout))
 	spaceNotice := health.DivideSharedSpace(reports)
 	status := health.EvaluateNetwork(ring, members, reports)
-	status.Summary += spaceNotice
-	status.Uploads = health.SummarizeUploads(members, reports, s.IsOverAllowance, s.Network.Scale(allowance.Period))
+	room := health.MeasureRoom(ring, reports)
+	status.Summary, status.CapacityBytes = status.Summary+spaceNotice, room.CapacityBytes
+	status.Uploads = health.SummarizeUploads(members, reports, room, s.IsOverAllowance, s.Network.Scale(allowance.Period))
 	return status
 }
 

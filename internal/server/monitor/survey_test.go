@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
@@ -25,7 +26,7 @@ import (
 var surveyedCount = flag.Int("survey.members", 1500, "number of members in TestSurveyCoversNetwork")
 
 func TestSurveyCoversNetwork(t *testing.T) {
-	for _, testCase := range []struct{ downShare, refusingShare float64 }{{0, 0}, {0.45, 0}, {0.05, 0.05}} {
+	for _, testCase := range []struct{ downShare, refusingShare, pausingShare float64 }{{0, 0, 0}, {0.45, 0, 0}, {0.05, 0.05, 0}, {0.05, 0, 0.1}} {
 		scheduler, random := simsched.New(1), rand.New(rand.NewPCG(1, 1))
 		links := simnet.New(scheduler)
 		links.Conditions.Delay = 40 * time.Millisecond
@@ -52,6 +53,10 @@ func TestSurveyCoversNetwork(t *testing.T) {
 					return wire.Encode(wire.StatusOK, &wire.Report{Position: position, Health: api.HealthOK, Version: "v1", Held: make([]byte, 320), UsedBytes: 1 << 40})
 				case isRefusing:
 					return wire.StatusRefused.NewReply()
+				case testCase.pausingShare > 0 && service != root && random.Float64() < testCase.pausingShare: // The relay has accepted a branch.
+					downCount++
+					process.Pause()
+					sched.Sleep(process, time.Millisecond)
 				}
 				return wire.Handle(request, service.HandleSurvey)
 			})
@@ -67,7 +72,7 @@ func TestSurveyCoversNetwork(t *testing.T) {
 		_, receivedBytes := root.Client.GetTraffic()
 		maxRequestCount := slices.Max(slices.Collect(maps.Values(requestCounts)))
 		t.Logf("%+v: %v, %d bytes to the first node, at most %d answered requests from one node", testCase, elapsed, receivedBytes, maxRequestCount)
-		if status.VersionCounts["v1"] != len(members)-downCount || status.UnreachableCount != downCount || maxRequestCount > 10*branchCount {
+		if status.VersionCounts["v1"] != len(members)-downCount || status.UnreachableCount != downCount || testCase.pausingShare == 0 && maxRequestCount > 10*branchCount {
 			t.Errorf("%+v: %v reported, %d are unreachable and %d unsurveyed, expected %d unreachable and the rest reported, with at most %d requests from one node",
 				testCase, status.VersionCounts, status.UnreachableCount, status.UnsurveyedCount, downCount, 10*branchCount)
 		}

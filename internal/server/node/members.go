@@ -35,7 +35,7 @@ func (n *Node) ListNeighbors() []api.Member {
 
 // FindMembers implements api.Node.
 func (n *Node) FindMembers(positions []placement.Position) (rows []api.Member) {
-	for _, member := range n.membership.GetLocalState().View.GetMembers(positions) {
+	for _, member := range n.membership.GetLocalState().GetMembers(positions) {
 		rows = append(rows, n.describeMember(member))
 	}
 	return rows

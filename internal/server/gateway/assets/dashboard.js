@@ -4,7 +4,7 @@ const refreshPeriodMs = 2000;
 // leavingRefreshPeriodMs is well below the 2 s for which a node answers after its leave.
 const leavingRefreshPeriodMs = 500;
 const requestTimeoutMs = 10000;
-const maxListedCellCount = 10;
+const maxListedCauseCount = 10;
 const ringSize = 1n << 256n;
 const ringRadius = 135;
 // minLabelSpacing is the least distance between two labels on the ring, as a fraction of a turn.
@@ -80,7 +80,14 @@ function renderProgress({ status }) {
   ]));
 }
 
+// An isolated node cannot tell whether other members work.
+const isIsolated = (status) => status.problems.some((problem) => problem.code === "isolated");
+
 function renderCopies({ status }) {
+  if (isIsolated(status)) {
+    setContent("copy-bar");
+    return setTable("copy-table", [], [["Not known while this node is cut off."]]);
+  }
   const parts = status.live_copy_shares.map((share, count) => [count > 5 ? "ok" : count === 5 ? "warning" : "critical", count, share]).filter(([, , share]) => share > 0).reverse();
   setContent("copy-bar", parts.map(([className, , share]) => createSegment(className, share)));
   const rows = parts.map(([className, count, share]) => [createLegend(className, `${count} live ${count === 1 ? "copy" : "copies"}`), formatPercent(share)]);
@@ -124,21 +131,37 @@ function renderSurplus({ status, surplus_history: samples }) {
 
 const listBlockedCells = (status) => status.blocked_cells.filter((cell) => !cell.waiting);
 
-function renderPruning({ status }) {
-  let summary = "Nothing to prune: every stored record is in this node's range.";
-  if (listBlockedCells(status).length) summary = "Pruning is blocked for the keys below. They are kept until 6 of their 7 holders prove possession.";
-  else if (status.blocked_cells.length) summary = "Pruning waits for the holders of the keys below, as is normal after a change of members.";
-  else if (status.surplus_count) summary = `${formatCount(status.surplus_count)} surplus records are queued for proofs. No attempt has failed.`;
-  setContent("pruning-summary", summary);
-  const omittedCount = status.blocked_cells.length - maxListedCellCount;
-  const cells = [...listBlockedCells(status), ...status.blocked_cells.filter((cell) => cell.waiting)];
-  setContent("blocked-cells", cells.slice(0, maxListedCellCount).map((cell) => createHtml("li", {},
-    `${formatCount(cell.record_count)} records in `, createRange(cell.range), `: ${cell.reason}`,
-    (cell.members ?? []).map((member) => createHtml("div", {}, createId(member.position, "blocking"), ` ${member.reason}`)),
-  )), omittedCount > 0 ? createHtml("li", {}, `and ${formatCount(omittedCount)} more ranges`) : []);
+// listPruningCauses returns each member that holds up cells once, and each other reason once. Those that block the most records come first.
+function listPruningCauses(status) {
+  const causes = new Map();
+  for (const cell of status.blocked_cells) {
+    for (const { position, reason } of cell.members?.length ? cell.members : [{ reason: cell.reason }]) {
+      const cause = causes.get(position ?? reason) ?? { position, reasons: new Set(), cellCount: 0, recordCount: 0, isBlocking: false };
+      cause.reasons.add(reason);
+      cause.cellCount++;
+      cause.recordCount += cell.record_count;
+      cause.isBlocking ||= !cell.waiting;
+      causes.set(position ?? reason, cause);
+    }
+  }
+  return [...causes.values()].sort((first, second) => second.isBlocking - first.isBlocking || second.recordCount - first.recordCount);
 }
 
-function renderRing({ status, ring_index: ringIndex, neighbors }) {
+function renderPruning({ status }) {
+  let summary = "Nothing to prune: every stored record is in this node's range.";
+  if (status.surplus_count && isIsolated(status)) summary = "Pruning waits until this node reaches the network again.";
+  else if (listBlockedCells(status).length) summary = "Pruning is blocked by the causes below. Surplus is kept until 6 of its 7 holders prove possession.";
+  else if (status.blocked_cells.length) summary = "Pruning waits for the holders below, as is normal after a change of members.";
+  else if (status.surplus_count) summary = `${formatCount(status.surplus_count)} surplus records are queued for proofs. No attempt has failed.`;
+  setContent("pruning-summary", summary);
+  const causes = isIsolated(status) ? [] : listPruningCauses(status), omittedCount = causes.length - maxListedCauseCount;
+  setContent("blocked-cells", causes.slice(0, maxListedCauseCount).map(({ position, reasons, cellCount, recordCount, isBlocking }) => createHtml("li", {},
+    position ? [createId(position, isBlocking ? "blocking" : ""), " "] : [], [...reasons].join("; "),
+    createHtml("div", { class: "muted" }, `${formatCount(recordCount)} records in ${formatCount(cellCount)} ${cellCount === 1 ? "range" : "ranges"}`),
+  )), omittedCount > 0 ? createHtml("li", {}, `and ${formatCount(omittedCount)} more`) : []);
+}
+
+function renderRing({ status, ring_index: ringIndex, neighbors, blockers }) {
   const ringCount = BigInt(status.ring_positions.length);
   const ownRings = status.ring_positions.flatMap((position, index) => (position ? [index] : []));
   const selector = document.getElementById("ring-index");
@@ -163,8 +186,8 @@ function renderRing({ status, ring_index: ringIndex, neighbors }) {
     return createSvg("polyline", { class: className, points: points.join(" ") });
   };
   const blockingPositions = new Set(listBlockedCells(status).flatMap((cell) => cell.members ?? []).map((member) => member.position));
-  const selectClass = ({ position, state }) =>
-    position === status.position ? "self" : status.unreachable_neighbors.includes(position) ? "unreachable" : blockingPositions.has(position) ? "blocking" : state;
+  const selectClass = ({ position, state }) => position === status.position ? "self" : isIsolated(status) ? "muted"
+    : status.unreachable_neighbors.includes(position) ? "unreachable" : blockingPositions.has(position) ? "blocking" : state;
 
   const labelTurns = [0];
   const markers = neighbors.map((member) => {
@@ -188,10 +211,15 @@ function renderRing({ status, ring_index: ringIndex, neighbors }) {
   setContent("range-summary", ringCount > 1n ? `This node is on ${ownRings.length} of ${ringCount} rings. ` : "",
     ownArcs.length ? "Range (shaded): " : "This node is in no close group on this ring.",
     ownArcs.flatMap(([start, end], index) => [index ? ", " : "", ...createRange({ first: formatKey(start), last: formatKey(end - 1n) })]));
-  setTable("neighbor-table", ["Position", "State", "Address"], neighbors.map((member) => [
-    createId(member.position, selectClass(member)),
-    member.state + ({ self: ", this node", unreachable: ", unreachable", blocking: ", blocks pruning" }[selectClass(member)] ?? ""),
-    createHtml("code", { class: "muted" }, member.addresses?.[0] ?? ""),
+  const describeState = (member) => [member.state, ...selectClass(member) === "muted" ? ["not known while this node is cut off"] : [
+    member.position === status.position && "this node", status.unreachable_neighbors.includes(member.position) && "unreachable",
+    blockingPositions.has(member.position) && "blocks pruning", blockers.includes(member) && "not shown on this ring",
+  ]].filter(Boolean).join(", ");
+  // The gateway gives addresses only to its operator.
+  const members = isIsolated(status) ? neighbors : [...blockers, ...neighbors], hasAddresses = members.some((member) => member.addresses?.length);
+  setTable("neighbor-table", ["Position", "State", ...hasAddresses ? ["Address"] : []], members.map((member) => [
+    createId(member.position, selectClass(member)), describeState(member),
+    ...hasAddresses ? [createHtml("code", { class: "muted" }, member.addresses?.[0] ?? "")] : [],
   ]));
 }
 

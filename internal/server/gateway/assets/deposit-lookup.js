@@ -65,7 +65,7 @@ function describeCopies(check) {
     return { title: "Only a sample has been checked so far.", detail: `${proof} those parts, ${time}.${scope} Another part may have too few, so check every part to know.` };
   }
   const margin = proverCount < groupSize ? " That is enough, and the archive replaces holders that stay away." : "";
-  return { tone: "good", title: `${proof} it.`, proverCount, detail: `Each read its copy to answer, at ${time}.${margin}${scope}` };
+  return { tone: "good", title: `${proof} it.`, proverCount, detail: `Each read its copy to answer, ${time}.${margin}${scope}` };
 }
 
 // describeCheck sets isFinal if further blocks would not change the verdict. Within a collection, it names the entries that cannot be read.

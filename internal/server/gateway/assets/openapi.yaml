@@ -456,7 +456,8 @@ paths:
                   max_feature_level_counts: {type: object, description: The members by the highest level that they support., additionalProperties: *count}
                   version_counts: {type: object, additionalProperties: *count}
                   used_bytes: *count
-                  capacity_bytes: *count
+                  capacity_bytes: {type: integer, minimum: 0, description: What the members can use until uploads fail for lack of space.}
+                  raw_capacity_bytes: {type: integer, minimum: 0, description: The sum of their capacities.}
                   surplus_count: *count
                   surplus_bytes: *count
                   surplus_age_seconds: *count
