@@ -5,9 +5,9 @@ import (
 	"os"
 )
 
-// Origin describes a file by what a change of its owner, mode or links keeps. No copy has the same Inode and BirthTime.
+// Origin describes a file by what a change of its owner or mode keeps. No copy has the same Inode and BirthTime.
 type Origin struct {
-	Inode uint64
+	Inode, LinkCount uint64
 	// The times are in Unix nanoseconds.
 	BirthTime, ModificationTime, Size int64
 }

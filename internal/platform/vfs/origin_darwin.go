@@ -14,5 +14,5 @@ func readOrigin(descriptor int) (Origin, error) {
 	} else if status.Btim.Sec <= 0 {
 		return Origin{}, errors.ErrUnsupported
 	}
-	return Origin{status.Ino, status.Btim.Nano(), status.Mtim.Nano(), status.Size}, nil
+	return Origin{status.Ino, uint64(status.Nlink), status.Btim.Nano(), status.Mtim.Nano(), status.Size}, nil
 }

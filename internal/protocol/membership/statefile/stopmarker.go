@@ -15,6 +15,8 @@ import (
 // It has the stamps of a StopMarker, separated by spaces, so a copy of the data directory has no valid seal.
 const StopMarkerName = "stopped"
 
+const stopMarkerPath = Directory + "/" + StopMarkerName
+
 // BootMarker is an empty file in memory, which a clean stop creates and every start removes. No snapshot of a disk
 // restores it, so it shows that no process with the node's key has started on this machine since the stop.
 type BootMarker struct {
@@ -79,33 +81,38 @@ func readStamp(fileSystem vfs.FS, name string) (string, error) {
 	return fmt.Sprintf("%016x", info.ComputeStamp()), nil
 }
 
-// computeOriginStamp identifies the marker with its origin, and the unmodified file sealedName. It returns "" if the filesystem has no birth times.
-// Each start removes the marker, so one that is restored from a copy has another origin, even if the sealed file is overwritten in place.
-func computeOriginStamp(fileSystem vfs.FS, sealedName string, marker vfs.Origin) string {
-	sealed, sealedErr := fileSystem.ReadOrigin(sealedName)
-	directory, directoryErr := fileSystem.ReadOrigin(Directory) // A backup by hard links has the same files in another directory.
-	if sealedErr != nil || directoryErr != nil {
-		return ""
+// markerOrigin changes if the marker is copied or linked, or if an entry of its directory is created, renamed or removed. Each start removes one.
+type markerOrigin struct{ file, directory vfs.Origin }
+
+// readMarkerOrigin returns the zero value if the filesystem has no birth times.
+func readMarkerOrigin(fileSystem vfs.FS) markerOrigin {
+	file, fileErr := fileSystem.ReadOrigin(stopMarkerPath)
+	directory, directoryErr := fileSystem.ReadOrigin(Directory)
+	if fileErr != nil || directoryErr != nil {
+		return markerOrigin{}
 	}
-	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendln(nil,
-		directory.Inode, directory.BirthTime, marker.Inode, marker.BirthTime, sealed.Inode, sealed.BirthTime, sealed.ModificationTime, sealed.Size)))
+	file.ModificationTime, file.Size = 0, 0 // appendOriginStamp changes them.
+	return markerOrigin{file, directory}
 }
 
-// prepareOriginStamp creates the temporary file that vfs.ReplaceFile will fill and rename, because the marker's content depends on its origin.
-// It returns "" after an error, and only the sealed stamp then validates the marker.
-func prepareOriginStamp(fileSystem vfs.FS, sealedName string) string {
-	const temporaryName = Directory + "/" + StopMarkerName + ".tmp"
-	if _, err := fileSystem.ReadOrigin(sealedName); err != nil {
+// computeStamp identifies o and the unmodified file sealedName, or returns "".
+func (o markerOrigin) computeStamp(fileSystem vfs.FS, sealedName string) string {
+	sealed, err := fileSystem.ReadOrigin(sealedName)
+	if err != nil || o == (markerOrigin{}) {
 		return ""
 	}
-	if file, err := fileSystem.Create(temporaryName); err != nil || file.Close() != nil {
-		return ""
+	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendln(nil, o.directory, o.file, sealed)))
+}
+
+// appendOriginStamp extends the line of lineBytes in a new marker, whose rename has changed its directory. After an error or a power loss,
+// only the sealed stamp validates the marker.
+func appendOriginStamp(fileSystem vfs.FS, sealedName string, lineBytes int) {
+	if stamp := readMarkerOrigin(fileSystem).computeStamp(fileSystem, sealedName); stamp != "" {
+		if file, err := fileSystem.Open(stopMarkerPath); err == nil {
+			_, _ = file.WriteAt([]byte(" "+stamp+"\n"), int64(lineBytes-1))
+			_ = file.Close()
+		}
 	}
-	origin, err := fileSystem.ReadOrigin(temporaryName)
-	if err != nil {
-		return ""
-	}
-	return computeOriginStamp(fileSystem, sealedName, origin)
 }
 
 // prepareStopMarker creates boot, and returns the content of a marker that is valid until the file sealedName is modified or replaced.
@@ -114,11 +121,7 @@ func prepareStopMarker(fileSystem vfs.FS, sealedName string, boot BootMarker) ([
 	if err != nil {
 		return nil, err
 	}
-	stamps := sealedStamp + " " + boot.create(sealedStamp)
-	if originStamp := prepareOriginStamp(fileSystem, sealedName); originStamp != "" {
-		stamps += " " + originStamp
-	}
-	return []byte(stamps + "\n"), nil
+	return fmt.Appendln(nil, sealedStamp, boot.create(sealedStamp)), nil
 }
 
 // StopMarker is what a start finds in StopMarkerName. A missing stamp is "".
@@ -127,10 +130,10 @@ type StopMarker struct {
 	sealedStamp string
 	// BootStamp is that of the BootMarker.
 	BootStamp string
-	// originStamp is the result of computeOriginStamp, which a chown keeps.
+	// originStamp is the result of markerOrigin.computeStamp, which a chown keeps.
 	originStamp string
-	// origin is the present one of the marker's file.
-	origin vfs.Origin
+	// origin is that at the time of the read.
+	origin markerOrigin
 }
 
 // ReadStopMarker returns nil if f is missing or empty.
@@ -140,14 +143,13 @@ func (f *File) ReadStopMarker() (*StopMarker, error) {
 		return nil, err
 	}
 	stamps := append(strings.Split(strings.TrimSpace(string(content)), " "), "", "")
-	origin, _ := f.fs.ReadOrigin(f.Name) // The zero value matches no stamp.
-	return &StopMarker{sealedStamp: stamps[0], BootStamp: stamps[1], originStamp: stamps[2], origin: origin}, nil
+	return &StopMarker{sealedStamp: stamps[0], BootStamp: stamps[1], originStamp: stamps[2], origin: readMarkerOrigin(f.fs)}, nil
 }
 
 // IsValidFor reports whether sealed is the file that m was written for, and has not been modified since.
 func (m *StopMarker) IsValidFor(sealed *File) bool {
 	stamp, err := readStamp(sealed.fs, sealed.Name)
-	return err == nil && stamp == m.sealedStamp || m.originStamp != "" && m.originStamp == computeOriginStamp(sealed.fs, sealed.Name, m.origin)
+	return err == nil && stamp == m.sealedStamp || m.originStamp != "" && m.originStamp == m.origin.computeStamp(sealed.fs, sealed.Name)
 }
 
 // createFirstStopMarker validates the first seal of a node whose FirstStartFile has just been written.
@@ -156,25 +158,44 @@ func createFirstStopMarker(fileSystem vfs.FS, boot BootMarker) error {
 		return err
 	}
 	content, err := prepareStopMarker(fileSystem, FirstStartFile, boot)
-	if err != nil {
-		return err
+	if err == nil {
+		err = vfs.ReplaceFile(fileSystem, stopMarkerPath, content)
 	}
-	return vfs.ReplaceFile(fileSystem, Directory+"/"+StopMarkerName, content)
+	if err == nil {
+		appendOriginStamp(fileSystem, FirstStartFile, len(content))
+	}
+	return err
 }
 
 // WriteStopMarker creates boot, and makes f a marker that is valid until sealed is modified or replaced.
 func (f *File) WriteStopMarker(sealed *File, boot BootMarker) error {
 	content, err := prepareStopMarker(f.fs, sealed.Name, boot)
-	if err != nil {
-		return err
+	if err == nil {
+		err = f.ReplaceContent(content)
 	}
-	return f.ReplaceContent(content)
+	if err == nil {
+		appendOriginStamp(f.fs, sealed.Name, len(content))
+	}
+	return err
 }
 
-// RemoveStopMarker durably removes f, even from a full disk.
+// RemoveStopMarker durably removes f, even from a full disk. It empties a marker that has hard links, which could bring it back.
 func (f *File) RemoveStopMarker() error {
+	if origin, _ := f.fs.ReadOrigin(f.Name); origin.LinkCount > 1 {
+		if err := f.account.RetryWithReserve(f.truncateContent); err != nil {
+			return fmt.Errorf("truncate %s: %w", f.Name, err)
+		}
+	}
 	if err := f.account.RetryWithReserve(f.Remove); err != nil {
 		return fmt.Errorf("remove %s: %w", f.Name, err)
 	}
 	return nil
+}
+
+func (f *File) truncateContent() error {
+	file, err := f.fs.Create(f.Name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

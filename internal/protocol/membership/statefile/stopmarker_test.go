@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
@@ -23,7 +24,9 @@ func TestStopMarkerOutlastsOnlyAChangeOfOwnerOrMode(t *testing.T) {
 		{"untouched", "true", true},
 		{"chown", "chown -R $(id -u) node && chmod -R go-rwx node", true},
 		{"copy", backUp + "rm -r node && cp -Rp backup node", false},
-		{"backup by hard links", "cp -Rl node backup", true},
+		{"backup by hard links", "cp -Rl node backup", false},
+		{"files linked back", "cp -al node backup && rm node/first-start && " + start + "cp -al backup/. node", false},
+		{"files moved back", "mv node/first-start node/membership/stopped . && mv first-start node && mv stopped node/membership", false},
 		{"restore of hard links", "cp -Rl node backup && rm -r node && mv backup node", false},
 		{"restore in place", backUp + start + "cp -Rp backup/. node", false},
 		{"overwritten sealed file", "cat node/first-start > copy && cat copy > node/first-start && touch node/first-start", false},
@@ -59,6 +62,32 @@ func TestStopMarkerOutlastsOnlyAChangeOfOwnerOrMode(t *testing.T) {
 				t.Errorf("IsValidFor() = %t, expected %t", actual, testCase.expected)
 			}
 		})
+	}
+}
+
+func TestStartVoidsTheHardLinksOfAStopMarker(t *testing.T) {
+	t.Chdir(t.TempDir())
+	fileSystem, err := vfs.NewOS(".")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer fileSystem.Close()
+	if err := errors.Join(CreateFirstStartFile(fileSystem, nil, identity.DeriveKey(identity.Seed{1})), os.Link(stopMarkerPath, "backup")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := fileSystem.ReadOrigin(FirstStartFile); errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	}
+	account, err := quota.Open(fileSystem, 1<<24)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := New(fileSystem, account, StopMarkerName)
+	if _, err := file.ReadStopMarker(); errors.Join(err, file.RemoveStopMarker(), os.Rename("backup", stopMarkerPath)) != nil {
+		t.Fatal("cannot remove and restore the marker")
+	}
+	if marker, err := file.ReadStopMarker(); marker != nil || err != nil {
+		t.Errorf("ReadStopMarker() = %+v, %v, expected no marker", marker, err)
 	}
 }
 
