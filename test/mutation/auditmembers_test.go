@@ -7,7 +7,7 @@ func init() {
 		{"the table is taken once", byFetch, []edit{{"cli/logaudit/fetchall.go", "if len(added) == 0 {", "if round > 0 {"}}},
 		{"unknown members are ignored", byFetch, []edit{{"cli/logaudit/fetchall.go", "!listed[id.Position].coversIncarnation(id.Incarnation)", "false"}}},
 		{"a tombstone covers a return", byFetch, []edit{{"cli/logaudit/fetchall.go", "l.Incarnation >= incarnation", "true"}}},
-		{"a listing compares no evictions", detectByTest("testing/sim", "TestGatewayWithoutATombstoneAsksTheEvictedNode"), []edit{{"server/logkeeper/members.go", "return 0, len(member.Evictions) > 0", "return 0, false"}}},
+		{"a listing compares no evictions", detectByTest("testing/sim", "TestGatewayWithoutATombstoneAsksTheEvictedNode"), []edit{{"server/logkeeper/members.go", "return 0, member.IsEvicted", "return 0, false"}}},
 		{"unlisted evicted nodes are not asked", detectByTest("cli/logaudit", "TestFetchAllAsksAnEvictedNodeThatTheGatewayLacks"), []edit{
 			{"cli/logaudit/fetchall.go", "== quorum.Intersecting", "> quorum.Intersecting"},
 		}},

@@ -128,6 +128,7 @@ func BenchmarkWideTable(b *testing.B) {
 			return nil
 		}},
 		{"list", func() error { service.ListMembers(); return nil }},
+		{"summaries", func() error { service.ListSummaries(); return nil }},
 		{"save", service.SaveTable},
 		{"append", func() error {
 			sequence++

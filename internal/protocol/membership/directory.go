@@ -76,8 +76,8 @@ func (d *memberDirectory) IsKeyStolen(publicKey identity.PublicKey) bool {
 func (d *memberDirectory) GetRecordAge(position placement.Position) time.Duration {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	if known := d.table.FindEntry(position); known != nil {
-		return max(d.runtime.WallTime().Sub(known.StoredAt), 0)
+	if storedAt, exists := d.table.FindStoredAt(position); exists {
+		return max(d.runtime.WallTime().Sub(storedAt), 0)
 	}
 	return 0
 }
@@ -272,8 +272,13 @@ func (d *memberDirectory) ListMembers() []*identity.Member {
 // ListSummaries returns those of ListMembers. It decodes no record.
 func (d *memberDirectory) ListSummaries() []identity.Summary {
 	table, retirement := d.takeSnapshot()
-	summaries := slices.AppendSeq(make([]identity.Summary, 0, table.GetBase().Len()), table.WalkSummaries(placement.Position{}))
-	return slices.DeleteFunc(summaries, func(member identity.Summary) bool { return retirement.IsRetiredTombstone(member, d.position) })
+	summaries := make([]identity.Summary, 0, table.BoundCount())
+	for member := range table.WalkSummaries(placement.Position{}) {
+		if !retirement.IsRetiredTombstone(member, d.position) {
+			summaries = append(summaries, member)
+		}
+	}
+	return summaries
 }
 
 // ListChangedKeys returns the public keys whose records differ from those in since, and sets that to the current ones.
@@ -304,7 +309,8 @@ func (d *memberDirectory) findOtherPosition() *identity.Member {
 	return d.table.FindOtherPosition(d.key.Public(), d.position)
 }
 
-func (d *memberDirectory) computeFullDigest() wire.Version {
+// ComputeFullDigest covers every record and every tombstone.
+func (d *memberDirectory) ComputeFullDigest() wire.Version {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.table.ComputeFullDigest()

@@ -215,7 +215,7 @@ func (h *heartbeater) buildRequest(self *identity.Member, panel []*identity.Memb
 	return wire.Encode(wire.MethodHeartbeat, &wire.Heartbeat{
 		Sender: *self, DiskFailed: disk.IsFailed, HangDuration: disk.HangDuration, PanelSize: uint8(len(panel)), ProcessID: h.processID,
 		PredecessorID: claim.PredecessorID, EarlierID: claim.EarlierID, IntermediateIDs: claim.IntermediateIDs,
-		RevocationDigest: h.grants.getRevocationDigest(), FullDigest: h.directory.computeFullDigest(), NotaryDigest: h.notaries.ComputeDigest(), MaxFeatureLevel: h.features.MaxLevel,
+		RevocationDigest: h.grants.getRevocationDigest(), FullDigest: h.directory.ComputeFullDigest(), NotaryDigest: h.notaries.ComputeDigest(), MaxFeatureLevel: h.features.MaxLevel,
 	})
 }
 

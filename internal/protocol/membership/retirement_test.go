@@ -129,8 +129,8 @@ func TestPlaceholderOfARemovalIsNotListed(t *testing.T) {
 	if service.FindMember(placeholder.Position()) == nil {
 		t.Fatal("the table lacks the placeholder")
 	}
-	if members := service.ListMembers(); len(members) != 11 {
-		t.Errorf("ListMembers() has %d records, expected the 11 present ones", len(members))
+	if members, summaries := service.ListMembers(), service.ListSummaries(); len(members) != 11 || len(summaries) != 11 {
+		t.Errorf("ListMembers() has %d records and ListSummaries() %d, expected the 11 present ones", len(members), len(summaries))
 	}
 }
 

@@ -15,7 +15,7 @@ func TestGrantorCountsMissedRemovals(t *testing.T) {
 	n := startTestNetwork(t, 14)
 	n.scheduler.RunFor(5 * time.Second)
 	subject := n.certificates[1].Position
-	heartbeat := wire.Heartbeat{Sender: n.file.Founders[1], PanelSize: 13, FullDigest: n.services[1].computeFullDigest()}
+	heartbeat := wire.Heartbeat{Sender: n.file.Founders[1], PanelSize: 13, FullDigest: n.services[1].ComputeFullDigest()}
 	expectCounts := func(moment string, expected lease.MissedRemovals) {
 		t.Helper()
 		if actual, found := n.services[0].grants.missedRemovals[subject]; !found || actual != expected {
@@ -43,7 +43,7 @@ func TestGrantorCountsMissedRemovals(t *testing.T) {
 	if restored.restoreCounts(n.services[0].grants.missedRemovals.exportCounts(1), 2); len(restored) > 0 {
 		t.Errorf("with other revocations, the restored counts are %+v, expected none", restored)
 	}
-	heartbeat.FullDigest = n.services[0].computeFullDigest()
+	heartbeat.FullDigest = n.services[0].ComputeFullDigest()
 	n.services[0].grants.handleHeartbeat(n.keys[1], &heartbeat)
 	expectCounts("after a heartbeat with an equal table", lease.MissedRemovals{})
 }

@@ -23,26 +23,25 @@ import (
 const tableSyncTimeout = 5 * time.Second
 
 // computeMemberDigest covers only the position and the incarnation, so that the steps of a join cause no difference.
-func computeMemberDigest(member *identity.Member) uint64 {
-	position := member.Position()
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(position[:], member.Incarnation))
+func computeMemberDigest(member identity.Summary) uint64 {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(member.Position[:], member.Incarnation))
 	return binary.BigEndian.Uint64(digest[:])
 }
 
 // selectBucket returns false for a member whose log no audit requests. Evicted members share bucket 0, because nodes
 // may disagree for good on which evictions are recent, and a listing would then name the present members of every bucket.
-func selectBucket(member *identity.Member, digest uint64) (bucket uint64, isCompared bool) {
+func selectBucket(member identity.Summary, digest uint64) (bucket uint64, isCompared bool) {
 	if member.IsPresent() {
 		return digest % wire.BucketCount, true
 	}
-	return 0, len(member.Evictions) > 0
+	return 0, member.IsEvicted
 }
 
 // digestCache has the bucket digests of the member table records.
 type digestCache struct {
-	mutex   sync.Mutex // protects the fields below
-	records []*identity.Member
-	digests []uint64
+	mutex       sync.Mutex // protects the fields below
+	tableDigest wire.Version
+	digests     []uint64
 }
 
 // getMemberDigests hashes the table only if it has changed, because a gateway needs the result for each member of an
@@ -51,29 +50,29 @@ func (s *Service) getMemberDigests() []uint64 {
 	cache := &s.digests
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if records := s.ListMembers(); cache.digests == nil || !slices.Equal(cache.records, records) {
-		cache.records, cache.digests = records, computeBucketDigests(s.selectAuditedMembers(records))
+	if tableDigest := s.ComputeFullDigest(); cache.digests == nil || cache.tableDigest != tableDigest {
+		cache.tableDigest, cache.digests = tableDigest, computeBucketDigests(s.selectAuditedMembers(s.ListSummaries()))
 	}
 	return cache.digests
 }
 
 // selectAuditedMembers returns the present members of records, and the prunelog.MaxEvictedCount that were evicted last.
-func (s *Service) selectAuditedMembers(records []*identity.Member) []*identity.Member {
-	var present, evicted []*identity.Member
-	ages := map[*identity.Member]time.Duration{}
+func (s *Service) selectAuditedMembers(records []identity.Summary) []identity.Summary {
+	var present, evicted []identity.Summary
+	ages := map[identity.Summary]time.Duration{}
 	for _, member := range records {
 		if member.IsPresent() {
 			present = append(present, member)
-		} else if len(member.Evictions) > 0 {
-			evicted, ages[member] = append(evicted, member), s.GetRecordAge(member.Position())
+		} else if member.IsEvicted {
+			evicted, ages[member] = append(evicted, member), s.GetRecordAge(member.Position)
 		}
 	}
-	slices.SortStableFunc(evicted, func(a, b *identity.Member) int { return cmp.Compare(ages[a], ages[b]) })
+	slices.SortStableFunc(evicted, func(a, b identity.Summary) int { return cmp.Compare(ages[a], ages[b]) })
 	return append(present, evicted[:min(len(evicted), prunelog.MaxEvictedCount)]...)
 }
 
 // computeBucketDigests returns wire.BucketCount digests of those of members that are present or evicted.
-func computeBucketDigests(members []*identity.Member) []uint64 {
+func computeBucketDigests(members []identity.Summary) []uint64 {
 	digests := make([]uint64, wire.BucketCount)
 	for _, member := range members {
 		digest := computeMemberDigest(member)
@@ -85,14 +84,14 @@ func computeBucketDigests(members []*identity.Member) []uint64 {
 }
 
 // listDifferingMembers returns the present and evicted members of each bucket whose digest differs from that in otherDigests.
-func listDifferingMembers(members []*identity.Member, otherDigests []uint64) (differing []api.MemberID) {
+func listDifferingMembers(members []identity.Summary, otherDigests []uint64) (differing []api.MemberID) {
 	digests := computeBucketDigests(members)
 	if slices.Equal(digests, otherDigests) {
 		return nil
 	}
 	for _, member := range members {
 		if bucket, isCompared := selectBucket(member, computeMemberDigest(member)); isCompared && digests[bucket] != otherDigests[bucket] {
-			differing = append(differing, api.MemberID{Position: member.Position(), Incarnation: member.Incarnation, IsEvicted: !member.IsPresent()})
+			differing = append(differing, api.MemberID{Position: member.Position, Incarnation: member.Incarnation, IsEvicted: !member.IsPresent()})
 		}
 	}
 	return differing

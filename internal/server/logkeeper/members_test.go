@@ -13,14 +13,14 @@ import (
 )
 
 func TestListDifferingMembers(t *testing.T) {
-	buildTable := func(state identity.State, incarnation uint64) []*identity.Member {
-		return []*identity.Member{{State: state, Incarnation: incarnation}}
+	buildTable := func(state identity.State, incarnation uint64) []identity.Summary {
+		return []identity.Summary{{State: state, Incarnation: incarnation}}
 	}
 	active, named := buildTable(identity.StateActive, 2), []api.MemberID{{Incarnation: 2}}
 	evicted, namedEvicted := buildTable(identity.StateActive, 2), []api.MemberID{{Incarnation: 2, IsEvicted: true}}
-	evicted[0].Evictions = []identity.EvictionVote{{}}
+	evicted[0].IsEvicted = true
 	for name, testCase := range map[string]struct {
-		own, other []*identity.Member
+		own, other []identity.Summary
 		expected   []api.MemberID
 	}{
 		"missed join":                {active, nil, named},
@@ -46,10 +46,9 @@ func TestListingRejectsAWrongDigestCount(t *testing.T) {
 }
 
 func TestListingComparesOnlyTheLatestEvictions(t *testing.T) {
-	members := []*identity.Member{{State: identity.StateActive}}
+	members := []identity.Summary{{State: identity.StateActive}}
 	for index := range prunelog.MaxEvictedCount + 1 {
-		certificate := identity.Certificate{Position: placement.Position{byte(min(index, 1)), byte(index)}}
-		members = append(members, &identity.Member{Certificate: certificate, State: identity.StateActive, Evictions: []identity.EvictionVote{{}}})
+		members = append(members, identity.Summary{Position: placement.Position{byte(min(index, 1)), byte(index)}, State: identity.StateActive, IsEvicted: true})
 	}
 	s := Service{Config: Config{
 		GetRecordAge: func(position placement.Position) time.Duration {
@@ -61,11 +60,19 @@ func TestListingComparesOnlyTheLatestEvictions(t *testing.T) {
 	}
 }
 
+// newTableConfig returns a configuration with a table in which only the first of members changes.
+func newTableConfig(members []identity.Summary) Config {
+	return Config{
+		ListSummaries:     func() []identity.Summary { return slices.Clone(members) },
+		ComputeFullDigest: func() wire.Version { return wire.Version(members[0].Incarnation + members[0].Sequence) },
+	}
+}
+
 func TestMemberDigestsFollowTheTable(t *testing.T) {
-	members := []*identity.Member{{State: identity.StateActive}}
-	s := Service{Config: Config{ListMembers: func() []*identity.Member { return slices.Clone(members) }}}
+	members := []identity.Summary{{State: identity.StateActive}}
+	s := Service{Config: newTableConfig(members)}
 	for incarnation := range uint64(2) {
-		members[0] = &identity.Member{State: identity.StateActive, Incarnation: incarnation}
+		members[0] = identity.Summary{State: identity.StateActive, Incarnation: incarnation}
 		if !slices.Equal(s.getMemberDigests(), computeBucketDigests(members)) {
 			t.Errorf("getMemberDigests() does not match the table with incarnation %d", incarnation)
 		}
@@ -75,14 +82,14 @@ func TestMemberDigestsFollowTheTable(t *testing.T) {
 // BenchmarkDigestMembers times a gateway's work for each listing of an audit of 40,000 members, of which one changes
 // after every 100 listings.
 func BenchmarkDigestMembers(b *testing.B) {
-	var members []*identity.Member
+	var members []identity.Summary
 	for _, position := range placement.SpreadPositions(40_000) {
-		members = append(members, &identity.Member{Certificate: identity.Certificate{Position: position}, State: identity.StateActive})
+		members = append(members, identity.Summary{Position: position, State: identity.StateActive})
 	}
-	s := Service{Config: Config{ListMembers: func() []*identity.Member { return slices.Clone(members) }}}
+	s := Service{Config: newTableConfig(members)}
 	for index := 0; b.Loop(); index++ {
 		if index%100 == 0 {
-			members[0] = new(*members[0])
+			members[0].Sequence++
 		}
 		s.getMemberDigests()
 	}

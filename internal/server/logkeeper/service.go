@@ -56,12 +56,13 @@ type Config struct {
 	// FindMember returns the record, in any state, of the member at a position, or nil.
 	FindMember func(placement.Position) *identity.Member
 	Authority  identity.PublicKey
-	// FetchRecords, GetRecordAge, HasIncarnation, ListMembers and SyncTable are the methods of membership.Service.
-	FetchRecords   func(*identity.Member, []placement.Position) []identity.Member
-	GetRecordAge   func(placement.Position) time.Duration
-	HasIncarnation func(placement.Position, uint64) bool
-	ListMembers    func() []*identity.Member
-	SyncTable      func(*identity.Member) sched.Signal
+	// ComputeFullDigest, FetchRecords, GetRecordAge, HasIncarnation, ListSummaries and SyncTable are the methods of membership.Service.
+	ComputeFullDigest func() wire.Version
+	FetchRecords      func(*identity.Member, []placement.Position) []identity.Member
+	GetRecordAge      func(placement.Position) time.Duration
+	HasIncarnation    func(placement.Position, uint64) bool
+	ListSummaries     func() []identity.Summary
+	SyncTable         func(*identity.Member) sched.Signal
 	// Retention is the running time after which a kept log expires.
 	Retention     time.Duration
 	CapacityBytes int64
@@ -241,7 +242,7 @@ func (s *Service) HandleList(request *wire.ListLog) transport.Message {
 	listing.NetworkLogs = append(listing.NetworkLogs, s.listKeptNetworkLogs(listing.Kept)...)
 	listing.Kept = slices.DeleteFunc(listing.Kept, isNetworkLogCopy)
 	if len(request.MemberDigests) > 0 {
-		listing.UnknownMembers = listDifferingMembers(s.selectAuditedMembers(s.ListMembers()), request.MemberDigests)
+		listing.UnknownMembers = listDifferingMembers(s.selectAuditedMembers(s.ListSummaries()), request.MemberDigests)
 	}
 	return wire.Encode(wire.StatusOK, &listing)
 }

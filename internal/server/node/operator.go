@@ -38,7 +38,8 @@ func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.C
 	n.logKeeper = logkeeper.Start(logkeeper.Config{
 		Runtime: n.runtime, FS: fs, UnmonitoredFS: fs.FS, Account: n.account, Client: n.client, Logger: n.config.Logger,
 		GetView:    func() *membership.View { return n.membership.GetLocalState().View },
-		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListMembers: n.membership.ListMembers, SyncTable: n.membership.SyncTable,
+		FindMember: n.membership.FindMember, HasIncarnation: n.membership.HasIncarnation, ListSummaries: n.membership.ListSummaries,
+		ComputeFullDigest: n.membership.ComputeFullDigest, SyncTable: n.membership.SyncTable,
 		Authority: n.config.Network.Authority, FetchRecords: n.membership.FetchRecords, GetRecordAge: n.membership.GetRecordAge,
 		Retention: retention, CapacityBytes: n.config.CapacityBytes,
 		PrepareAudit: n.notary.PrepareAudit, EndNetworkLogs: n.notary.PrepareHandOver, Network: n.config.Network,

@@ -62,19 +62,14 @@ func (t *Table) IsLossAccepted(tenure voting.Tenure, keys record.Range) bool {
 // Export returns the input of the next membership snapshot.
 func (t *Table) Export() *retirement.Table {
 	exported := &retirement.Table{Generation: t.Generation, Latest: &t.Retirement.Snapshot}
-	records := t.records.peek()
-	records.yieldRows(cursor{}, records.getEnd(), 1, func(next row) bool {
-		switch member := records.getSummary(next); {
-		case member.IsPresent():
+	for member := range t.records.peek().WalkSummaries(placement.Position{}) {
+		if member.IsPresent() {
 			exported.Present = append(exported.Present, ToTenure(member))
-		case member.State == identity.StateRevoked:
-		case next.member != nil:
-			exported.Tombstones = append(exported.Tombstones, retirement.Tombstone{Tenure: ToTenure(member), StoredAt: t.entries[member.Position].StoredAt})
-		default:
-			exported.Tombstones = append(exported.Tombstones, retirement.Tombstone{Tenure: ToTenure(member), StoredAt: t.getBaseStoredAt(next.slot)})
+		} else if member.State != identity.StateRevoked {
+			storedAt, _ := t.FindStoredAt(member.Position)
+			exported.Tombstones = append(exported.Tombstones, retirement.Tombstone{Tenure: ToTenure(member), StoredAt: storedAt})
 		}
-		return true
-	})
+	}
 	return exported
 }
 

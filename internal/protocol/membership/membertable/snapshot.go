@@ -36,6 +36,9 @@ func NewSnapshot(ringCount int, members []*identity.Member) Snapshot {
 // GetBase returns the base, some of whose records s may have replaced.
 func (s Snapshot) GetBase() *memberbase.Base { return s.base.Base }
 
+// BoundCount returns the number of records, including those that were removed from the base.
+func (s Snapshot) BoundCount() int { return s.base.Len() + len(s.added) }
+
 // WithoutOverlay returns the snapshot with exactly the records of the base.
 func (s Snapshot) WithoutOverlay() Snapshot { return Snapshot{base: s.base} }
 

@@ -94,6 +94,16 @@ func (t *Table) FindEntry(position placement.Position) *Entry {
 	return known
 }
 
+// FindStoredAt returns that of the entry at position, if there is one. It decodes nothing.
+func (t *Table) FindStoredAt(position placement.Position) (_ time.Time, exists bool) {
+	if known := t.entries[position]; known != nil {
+		return known.StoredAt, true
+	} else if found, exists := t.records.peek().findRow(position); exists {
+		return t.getBaseStoredAt(found.slot), true
+	}
+	return time.Time{}, false
+}
+
 func (t *Table) getBaseStoredAt(slot int) time.Time {
 	if storedAtUnix := t.GetBase().GetStoredAtUnix(slot); storedAtUnix != 0 {
 		return time.Unix(storedAtUnix, 0)
