@@ -36,7 +36,7 @@ func init() {
 			{"protocol/membership/statefile/base.go", "errors.Is(err, fs.ErrNotExist)", "err != nil || errors.Is(err, fs.ErrNotExist)"},
 		}},
 		{"a base that was damaged at run time stays so", byMembership("TestBaseThatIsDamagedWhileTheNodeRunsIsWrittenAgain"), []edit{{store, "s.bases.repairFile(state.Base)", "error(nil)"}}},
-		{"a log follows a compaction", byFaults, []edit{{store, "shouldRewrite = s.compactIfDue() || shouldRewrite", "s.compactIfDue()"}}},
+		{"a log follows a compaction", byFaults, []edit{{store, "s.changeCount.Load())) || shouldRewrite", "s.changeCount.Load())) && false || shouldRewrite"}}},
 		{"the former base is removed too early", byFaults, []edit{{store, "err := s.bases.repairFile(state.Base)", "s.bases.removeOthers(state.Base)\n\terr := s.bases.repairFile(state.Base)"}}},
 	})
 }

@@ -221,9 +221,19 @@ func TestSmallOverlayIsCompactedOnlyWhileTheTableIsQuiet(t *testing.T) {
 	}{{4100, time.Minute, false}, {4500, 10 * time.Second, false}, {4500, time.Second, false}, {4500, time.Minute, true}, {5700, time.Second, true}} {
 		previous := path
 		clock.now = clock.now.Add(step.elapsed)
-		if path = saveEstablishedTable(t, service, disk, step.newcomerCount); (path != previous) != step.isCompacted {
+		for index := range step.newcomerCount {
+			service.storeMember(fakemember.NewUnsigned(1000+index, 1))
+		}
+		service.state.NoteChange()
+		if err := service.state.SaveChanges(); err != nil {
+			t.Fatal(err)
+		}
+		if path = listBaseFiles(t, disk)[0]; (path != previous) != step.isCompacted {
 			t.Errorf("%+v: the base has changed: %v", step, path != previous)
 		}
+	}
+	if saveEstablishedTable(t, service, disk, 6100) == path {
+		t.Error("the save of a clean stop has kept 400 records outside the base")
 	}
 }
 

@@ -30,13 +30,13 @@ type compactionSchedule struct {
 	changeCount int64
 }
 
-// selectBaseRatio returns the ratio for a save at now, after changeCount changes. The first save of a process counts as quiet.
+// selectBaseRatio returns the ratio for a save at now, after changeCount changes.
 func (c *compactionSchedule) selectBaseRatio(now sched.Instant, changeCount int64) int {
 	elapsed, isFirst := now.Sub(c.measuredAt), c.changeCount == 0
 	if !isFirst && elapsed < minRateInterval {
 		return burstBaseRatio
 	}
-	isQuiet := isFirst || float64(changeCount-c.changeCount) <= maxQuietChangesPerSecond*elapsed.Seconds()
+	isQuiet := !isFirst && float64(changeCount-c.changeCount) <= maxQuietChangesPerSecond*elapsed.Seconds()
 	if c.measuredAt, c.changeCount = now, changeCount; isQuiet {
 		return quietBaseRatio
 	}
@@ -44,8 +44,7 @@ func (c *compactionSchedule) selectBaseRatio(now sched.Instant, changeCount int6
 }
 
 // compactIfDue reports whether it has given the table a new base, which the table file does not name yet. The caller holds mutex.
-func (s *Store) compactIfDue() bool {
-	ratio := s.compactions.selectBaseRatio(s.runtime.Now(), s.changeCount.Load())
+func (s *Store) compactIfDue(ratio int) bool {
 	compaction := s.source.BeginCompaction(func(base *memberbase.Base, overlayCount int) bool {
 		if base == s.bases.founders {
 			ratio = burstBaseRatio

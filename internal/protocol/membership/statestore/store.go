@@ -257,10 +257,11 @@ func (s *Store) saveFirstChanges(requiredCount int64) error {
 	return s.saveState(false)
 }
 
-// RewriteTable writes the table file and empties the log.
+// RewriteTable writes the table file and empties the log. It compacts as for a quiet table, so that the start after a clean stop has little to decode.
 func (s *Store) RewriteTable() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.compactIfDue(quietBaseRatio)
 	return s.saveState(true)
 }
 
@@ -279,7 +280,7 @@ func (s *Store) SaveBefore(unpublished membertable.SavedMember, publish func() e
 func (s *Store) saveState(shouldRewrite bool, unpublished ...membertable.SavedMember) error {
 	s.attemptCount, s.attemptedAt = s.attemptCount+1, s.runtime.Now()
 	defer func() { s.TableFile.PrepareReplacement(s.LogFile.LogEnd) }()
-	shouldRewrite = s.compactIfDue() || shouldRewrite
+	shouldRewrite = s.compactIfDue(s.compactions.selectBaseRatio(s.runtime.Now(), s.changeCount.Load())) || shouldRewrite
 	changeCount, isLogReusable := s.changeCount.Load(), shouldRewrite && s.generation != 0
 	if !shouldRewrite && s.generation != 0 {
 		state := s.source.TakeChanges(false)
