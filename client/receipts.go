@@ -123,7 +123,7 @@ func (c *Client) attemptReceipts(ctx context.Context, items []*receiptItem) ([]e
 		for position, outcome := range outcomes {
 			index := indexes[position]
 			if errors.Is(outcome.Err, ErrNotFound) || errors.Is(outcome.Err, ErrWithheld) {
-				errs[index] = fmt.Errorf("%w: %w", errs[index].(*temporaryError).error, outcome.Err)
+				errs[index] = fmt.Errorf("no receipt for record %s: %w: %w", keys[position], ErrUnavailable, outcome.Err)
 			}
 			items[index].isStored = outcome.Err == nil || errors.Is(outcome.Err, ErrTooLarge)
 		}

@@ -134,15 +134,15 @@ func (c *Client) send(ctx context.Context, call request) error {
 		if !isRetryable || errors.Is(err, ctx.Err()) {
 			return err
 		}
-		if failureCount > retryCount {
-			// A gateway that has never answered may be a mistyped URL.
-			if call.scope == scopeNode || !isGatewayOutage(err) || !c.hasGatewayAnswered.Load() {
+		switch {
+		case call.scope == scopeNode || !isGatewayOutage(err) || !c.hasGatewayAnswered.Load(): // A gateway that has never answered may be a mistyped URL.
+			if failureCount > retryCount {
 				return err
 			}
-			if c.isRetryExhausted(failureCount, firstFailedAt) {
-				c.hasGatewayAnswered.Store(false) // Otherwise each later request would wait as long again.
-				return c.wrapExhaustedError(err)
-			}
+		case c.isRetryExhausted(failureCount, firstFailedAt):
+			c.hasGatewayAnswered.Store(false) // Otherwise each later request would wait as long again.
+			return c.wrapExhaustedError(err)
+		case failureCount > 0:
 			wait = &Wait{Err: err, Since: firstFailedAt}
 			c.gatewayWait.Store(wait)
 		}

@@ -104,7 +104,7 @@ func (q *retryQueue[Item]) start(ctx context.Context, items []Item, report func(
 		return err
 	}
 	for index, item := range items {
-		if _, isTemporary := errs[index].(*temporaryError); !isTemporary {
+		if _, isTemporary := errors.AsType[*temporaryError](errs[index]); !isTemporary {
 			report(item, errs[index])
 			continue
 		}
@@ -133,7 +133,7 @@ func (q *retryQueue[Item]) cancelEntry(entry *queueEntry[Item]) {
 
 // settleLocked queues entry again after the result err, or removes it. The caller must call finish once it has released the mutex.
 func (q *retryQueue[Item]) settleLocked(entry *queueEntry[Item], err error) (finish func()) {
-	failure, isTemporary := err.(*temporaryError)
+	failure, isTemporary := errors.AsType[*temporaryError](err)
 	if probed := entry.probedStall; probed != nil && isTemporary && failure.getStallKey() == probed.key {
 		q.scheduleProbe(probed, entry, failure)
 	} else if probed != nil {

@@ -91,7 +91,7 @@ var recordCalls = map[string]func(context.Context, *client.Client) error{
 	},
 	"CheckCopies": func(ctx context.Context, c *client.Client) error {
 		checks, err := c.CheckCopies(ctx, []client.Key{client.ComputeKey(otherData), client.ComputeKey(stalledData)})
-		if err == nil && !(checks[0].Saved && checks[1].Saved) {
+		if err == nil && (!checks[0].Saved || !checks[1].Saved) {
 			return fmt.Errorf("%w: %+v", client.ErrRetryTimeout, checks)
 		}
 		return err

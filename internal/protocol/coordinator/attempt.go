@@ -89,6 +89,17 @@ func (a *attempt) newQuorumError(err error, expected wire.Status, storing ...pla
 	return &api.QuorumError{Err: fmt.Errorf("%w (%s)", err, strings.Join(parts, "; ")), Members: members}
 }
 
+// pollGroup returns an attempt in which the members of group, which is one of view, have wire.StatusOK unless they are stalled.
+func (s *peerClient) pollGroup(view *membership.View, group placement.Group) *attempt {
+	polled := &attempt{group: group}
+	for index, member := range view.GetMembers(group) {
+		if !s.Client.GetHealth(member).IsStalled {
+			polled.statuses[index] = wire.StatusOK
+		}
+	}
+	return polled
+}
+
 // isChangingView reports whether enough members for a quorum have answered, but some of them with another view.
 func (a *attempt) isChangingView() bool {
 	mismatchCount := a.countStatus(wire.StatusViewMismatch)

@@ -144,7 +144,7 @@ func (s *Writer) admitWrite(item record.Record, isScattered bool, deadline sched
 	if err != nil {
 		members := view.GetMembers(write.Group)
 		if s.Client.CountResponsive(members) < len(members)-quorum.MaxMissing {
-			return nil, fmt.Errorf("%w: %w", s.classifyFailure(), err)
+			return nil, s.pollGroup(view, write.Group).newQuorumError(fmt.Errorf("%w: %w", s.classifyFailure(), err), wire.StatusOK)
 		}
 		return nil, fmt.Errorf("%w: %w", api.ErrBusy, err)
 	}

@@ -112,9 +112,9 @@ func (s *Writer) checkGroupResponds(write *batchedWrite) error {
 	if !slices.Equal(write.group, view.Ring.FindGroup(write.Key)) {
 		return nil
 	}
-	failed := attempt{group: write.group}
-	for index, member := range view.GetMembers(write.group) {
-		if write.receipts.HasReceipt(member.Position()) || !s.Client.GetHealth(member).IsStalled {
+	failed := s.pollGroup(view, write.group)
+	for index, position := range write.group {
+		if write.receipts.HasReceipt(position) {
 			failed.statuses[index] = wire.StatusOK
 		}
 	}
