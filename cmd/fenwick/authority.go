@@ -21,6 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 )
 
 func init() {
@@ -118,7 +119,15 @@ func newNetworkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		printWarnings(command, authority.ListFounderWarnings(network))
+		records, err := founderfile.ListFounders(flags.directory, network)
+		if err != nil {
+			return err
+		}
+		printWarnings(command, authority.ListFounderWarnings(records))
+		if network.FoundersBase != nil {
+			command.PrintErrf("Publish %s beside the network file. A node that lacks it fetches it from a running member, so the first to start needs a copy.\n",
+				filepath.Join(flags.directory, founderfile.Name))
+		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(flags.directory, datadir.NetworkFile))
 		return err
 	}
@@ -183,8 +192,7 @@ func newAdmitCommand() *cobra.Command {
 		printWarnings(command, issuer.ListWarnings())
 		areAllFounders := true
 		for _, admission := range admissions {
-			areAllFounders = areAllFounders && slices.ContainsFunc(issuer.GetNetwork().Founders,
-				func(founder identity.Member) bool { return founder.Certificate.PublicKey == admission.PublicKey })
+			areAllFounders = areAllFounders && issuer.IsFounder(admission.Certificate)
 			if capacityErr := issuer.GetNetwork().CheckCapacity(admission.Certificate, int64(capacity)); capacity > 0 && capacityErr != nil {
 				command.PrintErrf("The node with public key %s will enter no group: %v.\n", admission.PublicKey, capacityErr)
 			}

@@ -87,11 +87,9 @@ func newJoinCommand() *cobra.Command {
 			return err
 		}
 		defer directory.Close()
-		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
-		defer cancel()
 		outcome := "The node is admitted."
 		if _, err = os.Stat(directory.GetPath(datadir.CertificateFile)); errors.Is(err, fs.ErrNotExist) {
-			err = admitDirectory(ctx, directory, code, int64(flags.config.Capacity))
+			err = admitDirectory(command.Context(), directory, code, int64(flags.config.Capacity), *timeout)
 		} else {
 			outcome = "The node was already admitted, so this command has not used the code."
 		}
@@ -113,12 +111,12 @@ func newJoinCommand() *cobra.Command {
 }
 
 // admitDirectory redeems code for the durable key of directory, so a repetition gets the same certificate.
-func admitDirectory(ctx context.Context, directory *datadir.Directory, code invitation.Code, capacityBytes int64) error {
+func admitDirectory(ctx context.Context, directory *datadir.Directory, code invitation.Code, capacityBytes int64, timeout time.Duration) error {
 	key, err := datadir.ReadKey(directory.GetPath(datadir.KeyFile))
 	if err != nil {
 		return err
 	}
-	credentials, err := volunteer.Redeem(ctx, code, key, capacityBytes)
+	credentials, err := volunteer.Redeem(ctx, code, key, capacityBytes, timeout)
 	if err != nil {
 		return err
 	}

@@ -16,11 +16,13 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 )
 
 const (
@@ -36,6 +38,8 @@ type Settings struct {
 	StandardCapacityBytes, RepairDelayBytes, SpareBytes int64
 	// FounderDomains has the failure domain of each founder, or is empty.
 	FounderDomains []string
+	// MaxListedFounderCount replaces memberbase.DefaultMaxListedCount unless it is zero.
+	MaxListedFounderCount int
 }
 
 // Authority is an authority directory that this process has locked. It is not safe for concurrent use.
@@ -104,8 +108,14 @@ func Create(directory string, settings Settings, founders []transport.Peer) (*id
 		network.Founders = append(network.Founders, member)
 		issued.Certificates = append(issued.Certificates, member.Certificate)
 	}
-	network.SignFounders(key)
-	if err := datadir.CreateEmpty(directory); err != nil {
+	base, err := memberbase.SignFounders(network, key, cmp.Or(settings.MaxListedFounderCount, memberbase.DefaultMaxListedCount))
+	if err == nil {
+		err = datadir.CreateEmpty(directory)
+	}
+	if err == nil && base != nil {
+		err = textfile.Write(filepath.Join(directory, founderfile.Name), base, 0o644)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return network, errors.Join(

@@ -10,11 +10,11 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 )
 
-// ListFounderWarnings returns what endangers the independence of the founders of network: unsuitable failure domains, or one host without a domain.
-func ListFounderWarnings(network *identity.Network) []string {
-	certificates, hostCounts := make([]*identity.Certificate, len(network.Founders)), map[string]int{}
-	for index := range network.Founders {
-		founder := &network.Founders[index]
+// ListFounderWarnings returns what endangers the independence of founders: unsuitable failure domains, or one host without a domain.
+func ListFounderWarnings(founders []identity.Member) []string {
+	certificates, hostCounts := make([]*identity.Certificate, len(founders)), map[string]int{}
+	for index := range founders {
+		founder := &founders[index]
 		certificates[index] = &founder.Certificate
 		if host, _, _ := strings.Cut(founder.Addresses[0], "/tcp/"); founder.Certificate.GetDomain() == "" {
 			hostCounts[host]++
@@ -27,4 +27,12 @@ func ListFounderWarnings(network *identity.Network) []string {
 		}
 	}
 	return warnings
+}
+
+// IsFounder reports whether certificate, which is of the ledger, is that of a founder. It does not read their base.
+func (a *Authority) IsFounder(certificate identity.Certificate) bool {
+	if base := a.network.FoundersBase; base != nil { // Create numbers the founders from 1, and later serials are times in microseconds.
+		return certificate.GetIssuer(a.network.Authority) == a.network.Authority && certificate.GetSerial() <= uint64(base.FounderCount)
+	}
+	return slices.ContainsFunc(a.network.Founders, func(founder identity.Member) bool { return founder.Certificate.PublicKey == certificate.PublicKey })
 }

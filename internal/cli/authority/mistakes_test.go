@@ -149,7 +149,7 @@ func TestFoundersAtOneHostNeedADomain(t *testing.T) {
 	for expected, domains := range map[string][]string{"8 founders are at /ip4/127.0.0.1": nil, `"town-hall"`: slices.Repeat([]string{"town-hall"}, 8)} {
 		network, err := Create(t.TempDir(), Settings{Hour: time.Hour, FounderDomains: domains}, listFounders(8))
 		requireSuccess(t, err)
-		if warnings := strings.Join(ListFounderWarnings(network), " "); !strings.Contains(warnings, expected) {
+		if warnings := strings.Join(ListFounderWarnings(network.Founders), " "); !strings.Contains(warnings, expected) {
 			t.Errorf("with the domains %q the warnings are %q, expected %q", domains, warnings, expected)
 		}
 	}

@@ -33,7 +33,7 @@ func (a *Authority) SaveStatements(statements ...identity.Statement) error {
 		return nil
 	}
 	updated := *a.network
-	updated.Version, updated.Statements = identity.CurrentNetworkVersion, merged.ListAll()
+	updated.SetStatements(merged.ListAll())
 	return a.saveNetwork(updated)
 }
 

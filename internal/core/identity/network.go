@@ -17,6 +17,8 @@ const (
 	multiRingFormatVersion = 2
 	// CurrentNetworkVersion allows any ring count, statements, and certificates with terms.
 	CurrentNetworkVersion = 3
+	// foundersBaseVersion is CurrentNetworkVersion with founders_base. A build that would take the listed founders for all refuses it.
+	foundersBaseVersion = 4
 
 	// DefaultRepairDelayBytes applies to a network file without repair_delay_bytes.
 	DefaultRepairDelayBytes = 250_000_000_000
@@ -52,8 +54,10 @@ type Network struct {
 	// SpareBytes is the most that a node on every ring keeps of the copies from whose groups it was displaced, for the next departure.
 	// In the capacity model, a tenth of the capacity saves 45% of the repair traffic. It is zero by default, because spare copies are
 	// not freed within 30 minutes after churn stops. Set it if uplinks are scarcer than disks. See journal/decisions/spare-copies.md.
-	SpareBytes int64    `json:"spare_bytes,omitempty"`
-	Founders   []Member `json:"founders"`
+	SpareBytes int64 `json:"spare_bytes,omitempty"`
+	// Founders starts with the founding notaries. It has every founder unless FoundersBase is set.
+	Founders     []Member      `json:"founders"`
+	FoundersBase *FoundersBase `json:"founders_base,omitempty"`
 	// FoundersSignature, unless nil, is the authority's over all of Founders. It spares each start two verifications per founder.
 	FoundersSignature *Signature `json:"founders_signature,omitempty"`
 	Revocations       []Member   `json:"revocations,omitempty"`
@@ -69,18 +73,33 @@ func ParseNetwork(content []byte) (*Network, error) {
 	if err := json.Unmarshal(content, &network); err != nil {
 		return nil, fmt.Errorf("parse network file: %w", err)
 	}
-	if err := network.Validate(); err != nil {
+	if err := network.Verify(); err != nil {
 		return nil, err
-	}
-	if err := cmp.Or(network.verifyFounders(), verifyRecords(network.Authority, "revocations", network.Revocations)); err != nil {
-		return nil, err
-	}
-	for index := range network.Statements {
-		if err := network.Statements[index].Verify(network.Authority); err != nil {
-			return nil, fmt.Errorf("network file: statements[%d] is not as the authority signed it; get an unedited copy of the file: %w", index, err)
-		}
 	}
 	return &network, nil
+}
+
+// Verify is Validate, and checks every signature.
+func (n *Network) Verify() error {
+	if err := n.Validate(); err != nil {
+		return err
+	}
+	if err := cmp.Or(n.verifyFounders(), verifyRecords(n.Authority, "revocations", n.Revocations)); err != nil {
+		return err
+	}
+	for index := range n.Statements {
+		if err := n.Statements[index].Verify(n.Authority); err != nil {
+			return fmt.Errorf("network file: statements[%d] is not as the authority signed it; get an unedited copy of the file: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// SetStatements replaces Statements, and raises Version to one that allows them.
+func (n *Network) SetStatements(statements []Statement) {
+	if n.Statements = statements; len(statements) > 0 {
+		n.Version = max(n.Version, CurrentNetworkVersion)
+	}
 }
 
 // SignFounders sets FoundersSignature. The caller has verified each of Founders.
@@ -94,6 +113,9 @@ func (n *Network) buildFoundersMessage() []byte {
 
 // verifyFounders checks the records one by one unless FoundersSignature covers them, so that the error names the edited one.
 func (n *Network) verifyFounders() error {
+	if n.FoundersBase != nil {
+		return n.verifyFoundersBase()
+	}
 	if n.FoundersSignature != nil && n.Authority.Verify(n.buildFoundersMessage(), *n.FoundersSignature) {
 		return nil
 	}
@@ -103,8 +125,8 @@ func (n *Network) verifyFounders() error {
 // Validate checks the version and the settings.
 func (n *Network) Validate() error {
 	switch ringErr := placement.CheckRingCount(n.GetRingCount()); {
-	case n.Version < NetworkFormatVersion || n.Version > CurrentNetworkVersion:
-		return fmt.Errorf("network file has format version %d, this build supports up to %d", n.Version, CurrentNetworkVersion)
+	case n.Version < NetworkFormatVersion || n.Version > foundersBaseVersion:
+		return fmt.Errorf("network file has format version %d, this build supports up to %d", n.Version, foundersBaseVersion)
 	case n.Authority == PublicKey{}:
 		return fmt.Errorf("network file has no %q field", "authority")
 	case time.Duration(n.Hour) < time.Second:
@@ -123,7 +145,7 @@ func (n *Network) Validate() error {
 			return err
 		}
 	}
-	return nil
+	return n.checkFoundersBaseVersion()
 }
 
 // SelectNetworkVersion returns the oldest format version of the file of a network with ringCount rings.

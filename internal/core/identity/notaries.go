@@ -5,10 +5,16 @@ import "slices"
 // founderNotaryCount founders, the first in the network file, are notaries without a delegation.
 const founderNotaryCount = 3
 
+// ListFoundingNotaries returns the founders that are notaries unless a statement revokes that role.
+func (n *Network) ListFoundingNotaries() []Member {
+	return n.Founders[:min(len(n.Founders), founderNotaryCount)]
+}
+
 // ListNotaries returns the keys that have the role of a notary under statements.
 func ListNotaries(network *Network, statements *StatementSet) (notaries []PublicKey) {
-	for index := range min(len(network.Founders), founderNotaryCount) {
-		if key := network.Founders[index].Certificate.PublicKey; !statements.IsDelegationRevoked(RoleNotary, key) {
+	founders := network.ListFoundingNotaries()
+	for index := range founders {
+		if key := founders[index].Certificate.PublicKey; !statements.IsDelegationRevoked(RoleNotary, key) {
 			notaries = append(notaries, key)
 		}
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/lab/emulation"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 )
 
 const memberPollInterval = 20 * time.Millisecond
@@ -78,7 +79,7 @@ func (m Members) run(ctx context.Context, s *session) error {
 	others, err := population.Start(population.Config{
 		Seed: s.options.Seed, RingCount: cmp.Or(s.options.RingCount, placement.DefaultRingCount),
 		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount, SnapshotCount: m.DayCount, ReturnFraction: m.ReturnFraction,
-		Hour: m.Hour, IsFounding: m.IsFounder, NodeAddress: nodeAddress,
+		Hour: m.Hour, IsFounding: m.IsFounder, ListsEveryFounder: s.options.IsOtherBuild, NodeAddress: nodeAddress,
 	})
 	_ = listener.Close() // Nothing was written.
 	if err != nil {
@@ -136,7 +137,10 @@ func (r *membersRun) createNode(address netip.AddrPort) error {
 		return err
 	}
 	r.gateway, err = client.New("http://"+config.Gateway.Listen, client.WithRetries(0))
-	// The nodes of a machine share the network file.
+	// The nodes of a machine share the network file and the founders' file.
+	if content, path := r.others.FoundersBase, filepath.Join(r.session.directory, founderfile.Name); content != nil {
+		err = errors.Join(err, os.WriteFile(path, content, 0o644), os.Link(path, filepath.Join(r.directory, founderfile.Name)))
+	}
 	networkPath := filepath.Join(r.session.directory, datadir.NetworkFile)
 	return errors.Join(err, textfile.WriteJSON(networkPath, r.others.Network, 0o644), os.Link(networkPath, filepath.Join(r.directory, datadir.NetworkFile)),
 		textfile.WriteJSON(filepath.Join(r.directory, datadir.CertificateFile), identity.Admission{Certificate: r.others.NodeCertificate}, 0o644))

@@ -16,6 +16,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 
 	"github.com/fenwick-commons/fenwick/internal/peer/partition"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
@@ -41,6 +42,8 @@ type Options struct {
 	RepairDelayBytes, SpareBytes int64
 	// DomainCount is the number of failure domains, which founders and added nodes get in turn.
 	DomainCount int
+	// MaxListedFounderCount is that of authority.Settings.
+	MaxListedFounderCount int
 	// NodeOptions apply to the founders, and are the defaults of nodes added later.
 	NodeOptions
 }
@@ -122,7 +125,7 @@ func createCluster(ctx context.Context, state *manifest, options Options, distri
 	founders, spares := drafts[:options.NodeCount], drafts[options.NodeCount:]
 	warnings, err := cluster.foundNetwork(founders, authority.Settings{
 		Hour: roster.Hour, RingCount: options.RingCount, StandardCapacityBytes: state.Defaults.CapacityBytes,
-		RepairDelayBytes: options.RepairDelayBytes, SpareBytes: options.SpareBytes,
+		RepairDelayBytes: options.RepairDelayBytes, SpareBytes: options.SpareBytes, MaxListedFounderCount: options.MaxListedFounderCount,
 	})
 	if err == nil && len(spares) > 0 {
 		err = cluster.admitNodes(ctx, spares, nil)
@@ -165,8 +168,11 @@ func (c *Cluster) foundNetwork(drafts []draft, settings authority.Settings) (war
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(textfile.WriteJSON(c.GetNetworkPath(), network, 0o644), partition.Write(c.getPath(partitionFile), nil),
-		assignCertificates(drafts, listFounderCertificates(network))); err != nil {
+	if network.FoundersBase != nil {
+		err = os.Link(filepath.Join(c.GetAuthorityDirectory(), founderfile.Name), c.getPath(founderfile.Name))
+	}
+	if err := errors.Join(err, textfile.WriteJSON(c.GetNetworkPath(), network, 0o644), partition.Write(c.getPath(partitionFile), nil),
+		c.assignCertificates(drafts, network, nil)); err != nil {
 		return nil, err
 	}
 	certificates := make([]*identity.Certificate, len(drafts))

@@ -19,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 )
 
 // Kill sends SIGKILL to the named nodes, and returns when they have exited.
@@ -125,7 +126,7 @@ func (c *Cluster) prepareRestart(state *manifest, node *entry, options RestartOp
 }
 
 func (c *Cluster) eraseData(name string) error {
-	retained := []string{datadir.VersionFile, datadir.KeyFile, datadir.CertificateFile, datadir.NetworkFile, datadir.ConfigFile}
+	retained := []string{datadir.VersionFile, datadir.KeyFile, datadir.CertificateFile, datadir.NetworkFile, founderfile.Name, datadir.ConfigFile}
 	files, err := os.ReadDir(c.getPath(name))
 	for _, file := range files {
 		if !slices.Contains(retained, file.Name()) {

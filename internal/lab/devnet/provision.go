@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/cli/authority"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
@@ -12,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 )
 
 // maxCopiedNetworkSize is the largest network file that each node gets its own copy of. A larger one is hard-linked,
@@ -73,8 +76,16 @@ func (d *draft) setCertificate(certificate identity.Certificate) {
 	d.certificate, d.Position, d.RingPrefixes = certificate, certificate.Position, certificate.RingPrefixes
 }
 
-// assignCertificates gives each of drafts the one of certificates with its key.
-func assignCertificates(drafts []draft, certificates []identity.Certificate) error {
+// assignCertificates gives each of drafts the certificate with its key, of a founder of network or of spares.
+func (c *Cluster) assignCertificates(drafts []draft, network *identity.Network, spares []identity.Certificate) error {
+	founders, err := founderfile.ListFounders(c.directory, network)
+	if err != nil {
+		return err
+	}
+	certificates := slices.Clone(spares)
+	for index := range founders {
+		certificates = append(certificates, founders[index].Certificate)
+	}
 	indexes := make(map[identity.PublicKey]int, len(certificates))
 	for index := range certificates {
 		indexes[certificates[index].PublicKey] = index
@@ -109,7 +120,12 @@ func (c *Cluster) writeNodes(state *manifest, drafts []draft) error {
 // ListWarnings returns what the last admission through c has found about the rule for failure domains.
 func (c *Cluster) ListWarnings() []string { return c.warnings }
 
+// installNetworkFile also links the founders' file, if the network has one, so that a host's nodes share its blocks and its pages.
 func (c *Cluster) installNetworkFile(node *entry) error {
+	foundersPath := c.getPath(node.Name, founderfile.Name)
+	if err := errors.Join(os.RemoveAll(foundersPath), os.Link(c.getPath(founderfile.Name), foundersPath)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	path := c.getPath(node.Name, datadir.NetworkFile)
 	if information, err := os.Stat(c.GetNetworkPath()); err == nil && information.Size() > maxCopiedNetworkSize {
 		return errors.Join(os.RemoveAll(path), os.Link(c.GetNetworkPath(), path))

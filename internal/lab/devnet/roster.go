@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -99,14 +98,7 @@ func (c *Cluster) deriveNodes(state *manifest, host string) ([]draft, error) {
 	if err := textfile.ReadJSON(c.getPath(sparesFile), &spares); err != nil {
 		return nil, err
 	}
-	return drafts, assignCertificates(drafts, slices.Concat(listFounderCertificates(network), spares))
-}
-
-func listFounderCertificates(network *identity.Network) (certificates []identity.Certificate) {
-	for index := range network.Founders {
-		certificates = append(certificates, network.Founders[index].Certificate)
-	}
-	return certificates
+	return drafts, c.assignCertificates(drafts, network, spares)
 }
 
 // writeHostNodes writes the data directories of the nodes of host, and adds them to state, which has IsDerived.

@@ -23,8 +23,10 @@ func (r *addressRecorder) Call(peer transport.Peer, _ transport.Class, _ transpo
 func TestStableAddressesAreDialedToo(t *testing.T) {
 	recorder, certificate := &addressRecorder{}, identity.Certificate{PublicKey: identity.PublicKey{1}}
 	client := NewClient(sched.System{}, recorder, identity.PublicKey{})
-	client.SetStableAddresses([]identity.Member{{Certificate: certificate, Addresses: []string{"name", "shared"}}})
-	peer := &identity.Member{Certificate: certificate, Addresses: []string{"shared", "detected"}}
+	client.SetStableAddresses(func(identity.PublicKey) *identity.Member {
+		return &identity.Member{Certificate: certificate, Addresses: []string{"name", "shared"}}
+	})
+	peer := &identity.Member{Certificate: certificate, Addresses: []string{"shared", "detected"}, Sequence: 1}
 	client.Send(peer, transport.ClassControl, wire.MethodPing.NewRequest(), time.Second, nil)
 	if expected := []string{"shared", "detected", "name"}; !slices.Equal(recorder.addresses, expected) {
 		t.Errorf("the call has addresses %q, expected %q", recorder.addresses, expected)

@@ -104,8 +104,8 @@ type Client struct {
 	transport transport.Transport
 	self      identity.PublicKey
 	handler   transport.Handler
-	// stableAddresses is immutable after SetStableAddresses.
-	stableAddresses map[identity.PublicKey][]string
+	// findFounder is nil until SetStableAddresses, and then immutable.
+	findFounder func(identity.PublicKey) *identity.Member
 	// backlogLimit is zero until EnableShedding, and then immutable.
 	backlogLimit time.Duration
 	// governor is nil until SetGovernor.

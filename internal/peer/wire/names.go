@@ -14,7 +14,7 @@ var methodNames = map[Method]string{
 	MethodReleaseBatch: "release_batch", MethodReadClock: "read_clock", MethodHintRepair: "hint_repair",
 	MethodVerifyCheckpoints: "verify_checkpoints", MethodOfferRecords: "offer_records", MethodHandOverRecord: "hand_over_record",
 	MethodFetchStatements: "fetch_statements", MethodAnnounceStatements: "announce_statements",
-	MethodRedeemInvitation: "redeem_invitation", MethodAttest: "attest", MethodCountersign: "countersign",
+	MethodRedeemInvitation: "redeem_invitation", MethodGetFounders: "get_founders", MethodAttest: "attest", MethodCountersign: "countersign",
 	MethodPush: "push", MethodChallenge: "challenge", MethodQueryProver: "query_prover",
 	MethodReserveExit: "reserve_exit", MethodConfirmRetirement: "confirm_retirement", MethodListUncoveredKeys: "list_uncovered_keys",
 	MethodGetSnapshot: "get_snapshot", MethodProbeProcess: "probe_process",

@@ -106,6 +106,9 @@ func New(config Config) (*Service, error) {
 	if config.Certificate.PublicKey != config.Key.Public() {
 		return nil, fmt.Errorf("certificate is for public key %s, but the node's key is %s", config.Certificate.PublicKey, config.Key.Public())
 	}
+	if err := memberbase.CheckFounders(config.Network, config.Founders); err != nil {
+		return nil, err
+	}
 	s := assembleService(config)
 	saved, snapshot, err := s.load(config)
 	if err != nil {

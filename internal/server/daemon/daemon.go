@@ -21,6 +21,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 	"github.com/fenwick-commons/fenwick/internal/server/gateway"
 	"github.com/fenwick-commons/fenwick/internal/server/node"
 )
@@ -105,8 +106,15 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	foundersBase, err := founderfile.Load(ctx, founderfile.Config{
+		FS: disk, Logger: logger, Network: credentials.Network, Certificate: credentials.Certificate, NetworkPath: options.NetworkPath,
+		Transport: link.transport, Contacts: bootstrap,
+	})
+	if err != nil {
+		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)
+	}
 	running, err := node.Start(node.Config{
-		Network: credentials.Network, Key: credentials.Key, Certificate: credentials.Certificate,
+		Network: credentials.Network, FoundersBase: foundersBase, Key: credentials.Key, Certificate: credentials.Certificate,
 		Addresses: link.getStartAddresses(config.Peers), Bootstrap: bootstrap, CapacityBytes: int64(config.Capacity), Logger: logger, Tuning: tuning,
 		ShouldRejoin: options.Rejoin, Version: options.Version, PruneLogRetention: time.Duration(config.PruneLogRetentionDays) * 24 * time.Hour,
 		FilesystemID: vfs.ReadFilesystemID(options.DataDirectory),

@@ -4,6 +4,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 )
 
 // handleRequest is the node's transport.Handler.
@@ -22,6 +23,10 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.Handle(request, func(header *wire.RedeemInvitation) transport.Message {
 			return n.registrar.HandleRedeem(senderKey, header)
 		})
+	}
+	if method == wire.MethodGetFounders {
+		server := founderfile.Server{Authority: n.config.Network.Authority, Base: n.config.FoundersBase, IsKeyRevoked: n.membership.IsKeyRevoked}
+		return wire.Handle(request, func(header *wire.GetFounders) transport.Message { return server.HandleGetFounders(senderKey, header) })
 	}
 	sender := n.membership.FindSender(senderKey)
 	if sender == nil && n.membership.IsKeyRevoked(senderKey) {

@@ -129,7 +129,8 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	}
 	config.Logger = logger
 	n = &Node{config: config, runtime: runtime, client: rpc.NewClient(runtime, environment.Transport, config.Key.Public()), departed: runtime.NewSignal()}
-	n.client.SetStableAddresses(config.Network.Founders)
+	findFounder := memberbase.NewFounderFinder(config.Network, config.FoundersBase)
+	n.client.SetStableAddresses(findFounder)
 	n.client.EnableShedding(config.Network.LeaseDuration())
 	n.getReachabilityAlarm, n.getHandshakeCount = environment.GetReachabilityAlarm, environment.GetHandshakeCount
 	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
@@ -194,7 +195,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	})
 	n.replication.Stage.ObserveRead = n.prune.PrepareDigests
 	n.addOperatorServices(fs, notaryCache)
-	n.registrar, n.snapshotter = n.newRegistrar(fs), n.newSnapshotter(n.checkpoints)
+	n.registrar, n.snapshotter = n.newRegistrar(fs, findFounder), n.newSnapshotter(n.checkpoints)
 	n.signer = n.newReceiptSigner(registry)
 	n.checkpoints.Start(n.replication)
 	n.client.Serve(n.handleAndObserve)

@@ -6,14 +6,15 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 	"github.com/fenwick-commons/fenwick/internal/server/registrar"
 )
 
-func (n *Node) newRegistrar(fs vfs.FS) *registrar.Service {
+func (n *Node) newRegistrar(fs vfs.FS, findFounder memberbase.FounderFinder) *registrar.Service {
 	return registrar.New(registrar.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Logger: n.config.Logger, Network: n.config.Network, Key: n.config.Key,
-		Table: n.membership, GetStatements: n.statements.GetSet,
+		Table: n.membership, FindFounder: findFounder, GetStatements: n.statements.GetSet,
 		HasLease: func() bool { return n.membership.GetLocalState().HasLease(n.runtime.Now()) },
 	})
 }

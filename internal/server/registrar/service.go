@@ -14,6 +14,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/invitation"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
@@ -37,13 +38,14 @@ type Table interface {
 
 // Config holds a Service's dependencies.
 type Config struct {
-	Runtime sched.Runtime
-	FS      vfs.FS
-	Account *quota.Account
-	Logger  *slog.Logger
-	Network *identity.Network
-	Key     identity.PrivateKey
-	Table   Table
+	Runtime     sched.Runtime
+	FS          vfs.FS
+	Account     *quota.Account
+	Logger      *slog.Logger
+	Network     *identity.Network
+	FindFounder memberbase.FounderFinder
+	Key         identity.PrivateKey
+	Table       Table
 	// HasLease reports whether the node is in contact with the network, and so has a current table and statements.
 	HasLease      func() bool
 	GetStatements func() *identity.StatementSet
@@ -101,10 +103,8 @@ func (s *Service) listOwnAddresses() (addresses []string) {
 	if self := s.config.Table.FindSender(s.config.Key.Public()); self != nil {
 		addresses = slices.Clone(self.Addresses)
 	}
-	for _, founder := range s.config.Network.Founders {
-		if founder.Certificate.PublicKey == s.config.Key.Public() {
-			addresses = append(addresses, founder.Addresses...)
-		}
+	if founder := s.config.FindFounder(s.config.Key.Public()); founder != nil {
+		addresses = append(addresses, founder.Addresses...)
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
@@ -119,17 +119,32 @@ func (s *Service) HandleRedeem(applicant identity.PublicKey, request *wire.Redee
 	if errors.Is(err, errLedgerBusy) { // The applicant repeats the request, unlike after a refusal.
 		return wire.StatusBusy.NewReply()
 	}
-	var networkFile []byte
+	var reply transport.Message
 	if err == nil {
-		networkFile, err = formatNetworkFile(*s.config.Network, s.config.Table.ListMembers(), s.config.GetStatements())
+		reply, err = s.buildAdmissionReply(certificate, request)
 	}
 	if err != nil {
 		return wire.Encode(wire.StatusOK, &wire.RedeemInvitationReply{Refusal: err.Error()})
 	}
-	contacts := identity.DrawContacts(s.config.Table.ListMembers(), func(limit int) int { return sched.DrawInt(s.config.Runtime, limit) })
-	reply := wire.Encode(wire.StatusOK, &wire.RedeemInvitationReply{Certificate: certificate, Contacts: contacts})
-	reply.Body = networkFile
 	return reply
+}
+
+func (s *Service) buildAdmissionReply(certificate identity.Certificate, request *wire.RedeemInvitation) (transport.Message, error) {
+	network, header := *s.config.Network, &wire.RedeemInvitationReply{}
+	if request.AcceptsPages { // Any other applicant would take the first page for every founder.
+		network.Founders, header.RemainingFounderCount = selectFounderPage(network.Founders, request.FounderIndex)
+	}
+	if request.AcceptsPages && request.FounderIndex > 0 {
+		header.Founders = network.Founders
+		return wire.Encode(wire.StatusOK, header), nil
+	}
+	members := s.config.Table.ListMembers()
+	networkFile, err := formatNetworkFile(network, s.config.FindFounder, members, s.config.GetStatements())
+	header.Certificate = certificate
+	header.Contacts = identity.DrawContacts(members, func(limit int) int { return sched.DrawInt(s.config.Runtime, limit) })
+	reply := wire.Encode(wire.StatusOK, header)
+	reply.Body = networkFile
+	return reply, err
 }
 
 func (s *Service) redeem(applicant identity.PublicKey, request *wire.RedeemInvitation) (certificate identity.Certificate, _ error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
@@ -77,7 +78,8 @@ func (f *fixture) startRegistrar(index int, fs vfs.FS) *Service {
 	}
 	return New(Config{
 		Runtime: f, FS: fs, Account: account, Logger: slog.New(slog.DiscardHandler), Network: network, Key: deriveRegistrarKey(index), Table: f,
-		HasLease: func() bool { return true }, GetStatements: func() *identity.StatementSet { return f.statements },
+		FindFounder: memberbase.NewFounderFinder(network, nil),
+		HasLease:    func() bool { return true }, GetStatements: func() *identity.StatementSet { return f.statements },
 	})
 }
 

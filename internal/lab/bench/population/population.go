@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
@@ -43,6 +44,8 @@ type Config struct {
 	SnapshotCount int
 	// IsFounding makes every active member and the node under test a founder. DepartedCount and SnapshotCount then have no effect.
 	IsFounding bool
+	// ListsEveryFounder keeps the network file at version 3, for a node that supports no later one.
+	ListsEveryFounder bool
 	// NodeAddress is that of the node under test. The other members listen on its IP address.
 	NodeAddress netip.AddrPort
 }
@@ -50,6 +53,8 @@ type Config struct {
 // Population is the members of a network, apart from the node under test. One goroutine calls its methods.
 type Population struct {
 	Network *identity.Network
+	// FoundersBase is the content of the file that Network names, or nil.
+	FoundersBase []byte
 	// NodeKey and NodeCertificate belong to the node under test, which has yet to start.
 	NodeKey         identity.PrivateKey
 	NodeCertificate identity.Certificate
@@ -108,9 +113,12 @@ func Start(config Config) (*Population, error) {
 	p.activeRing = placement.NewRingOf(slices.Collect(maps.Keys(p.serials)))
 	contactPosition := memberview.SelectPanel(p.activeRing, node.Position())[0]
 	if config.IsFounding {
-		p.signFounders(append(active, node))
+		err = p.signFounders(append(active, node))
 		p.storeMembers(append(active, node))
-	} else if err := p.signHistory(active); err != nil {
+	} else {
+		err = p.signHistory(active)
+	}
+	if err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	p.serials[node.Position()], p.activeRing = node.Certificate.GetSerial(), p.activeRing.WithHolder(node.Position(), "")
@@ -121,19 +129,26 @@ func Start(config Config) (*Population, error) {
 }
 
 // signFounders replaces members by their records as founders, and lists those in the network file.
-func (p *Population) signFounders(members []*identity.Member) {
+func (p *Population) signFounders(members []*identity.Member) (err error) {
 	p.Network.Founders = make([]identity.Member, len(members))
 	runInParallel(len(members), func(index int) {
 		member := members[index]
 		*member = identity.NewFounder(p.authority, member.Certificate, p.hosts.getAddresses(member.Position()))
 		p.Network.Founders[index] = *member
 	})
-	p.Network.SignFounders(p.authority)
+	maxListedCount := memberbase.DefaultMaxListedCount
+	if p.config.ListsEveryFounder {
+		maxListedCount = len(members)
+	}
+	p.FoundersBase, err = memberbase.SignFounders(p.Network, p.authority, maxListedCount)
+	return err
 }
 
 // signHistory fills the table of a network whose founders are retired.
 func (p *Population) signHistory(active []*identity.Member) error {
-	p.signFounders(p.admitMembers(quorum.GroupSize))
+	if err := p.signFounders(p.admitMembers(quorum.GroupSize)); err != nil {
+		return err
+	}
 	p.absent = p.admitMembers(p.config.DepartedCount)
 	all := slices.Concat(p.absent, active)
 	runInParallel(len(all), func(index int) {
