@@ -4,11 +4,20 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/ipfs/go-cid"
+
+	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/receipt"
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
+	"github.com/fenwick-commons/fenwick/internal/server/denylist"
+	"github.com/fenwick-commons/fenwick/internal/server/gateway"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
 )
 
@@ -91,5 +100,93 @@ func TestUnusableParentReceiptPreventsTheDeposit(t *testing.T) {
 		if err == nil || !strings.HasPrefix(err.Error(), "--parent-receipt") {
 			t.Errorf("with the parent %q, DepositWithReceipt returned %v, expected a refusal before the deposit", parentPath, err)
 		}
+	}
+}
+
+func TestParentReceiptMustBeAbleToSupportTheNewOne(t *testing.T) {
+	f := newFixture(t)
+	writeNumberedFiles(receipt.MaxKeyCount + 1)
+	deposit := func(console Console) error {
+		return Import(t.Context(), f.gateway, console, "input", ImportOptions{UploadOptions: uploadOptions})
+	}
+	f.depositWithReceipt(t, "whole", "", deposit)
+	whole := string(must(os.ReadFile("whole")))
+	firstLine, _, _ := strings.Cut(whole, "\n")
+	for expected, content := range map[string]string{
+		"unexpected EOF":  whole[:len(whole)-10],
+		"is incomplete":   firstLine,
+		"not notarized":   strings.ReplaceAll(whole, `"countersignatures"`, `"unknown"`),
+		"is from network": strings.ReplaceAll(whole, fakenode.Network.Authority.String(), strings.Repeat("ab", 32)),
+	} {
+		writeFile("parent", content)
+		err := DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: "new", ParentPath: "parent"}, deposit)
+		if expectContains(t, fmt.Sprint(err), expected); os.Remove("new") == nil {
+			t.Errorf("a receipt was written, expected the error %q", expected)
+		}
+	}
+
+	writeFile("receipts/whole", whole)
+	writeFile("receipts/"+outputfile.TemporaryPrefix+"1", whole[:100])
+	f.depositWithReceipt(t, "new", "whole", deposit)
+	must(0, VerifyReceipt(t.Context(), f.resetConsole(), "new", VerifyReceiptOptions{Network: fakenode.Network, ParentPaths: []string{"receipts"}}))
+}
+
+func TestWithheldEntriesLeaveTheReceiptAndTheMirror(t *testing.T) {
+	f := newFixture(t)
+	large := strings.Repeat("a", tree.ChunkBytes)
+	rules := ""
+	for _, name := range []string{"removed", "replaced", "edited", "directory/file"} {
+		writeFile("input/"+name, large+name)
+		topName, _, _ := strings.Cut(name, "/")
+		rules += "/ipfs/" + f.importPath(t, "input/"+topName, ImportOptions{}) + "\n"
+	}
+	writeFile("denylist", rules)
+	writeFile("next/replaced", "redacted")
+	importWithReceipt := func(inputPath, path, parentPath string) string {
+		return f.depositWithReceipt(t, path, parentPath, func(console Console) error {
+			return Import(t.Context(), f.gateway, console, inputPath, ImportOptions{UploadOptions: uploadOptions})
+		})
+	}
+	oldRoot := importWithReceipt("input", "1", "")
+	server := httptest.NewServer(gateway.New(gateway.Config{Node: f.node, TrustsLocalUsers: true, Denylist: must(denylist.OpenFile("denylist"))}))
+	defer server.Close()
+	f.gateway = must(client.New(server.URL, client.WithRetries(0)))
+	newRoot := importWithReceipt("next", "2", "1")
+	must(0, VerifyReceipt(t.Context(), f.resetConsole(), "2", VerifyReceiptOptions{Network: fakenode.Network, ParentPaths: []string{"1"}}))
+
+	writeFile("input/edited", "local")
+	update := func() error {
+		return UpdateExport(t.Context(), f.gateway, f.resetConsole(), newRoot, "input", UpdateOptions{OldSource: oldRoot})
+	}
+	expectContains(t, fmt.Sprint(update()), `1 entries were left out, first: "edited"`)
+	must(0, os.Remove("input/edited"))
+	if err := update(); err != nil || f.importPath(t, "input", ImportOptions{}) != newRoot {
+		t.Errorf("the second update returned %v and left %v, expected the new tree", err, must(os.ReadDir("input")))
+	}
+}
+
+func TestUpdateKeepsAFileThatTheNetworkHasLost(t *testing.T) {
+	source := newFixture(t)
+	writeFile("input/lost", strings.Repeat("a", tree.ChunkBytes+1))
+	oldRoot := source.importPath(t, "input", ImportOptions{})
+	rootBlock := must(source.gateway.Get(t.Context(), must(tree.ExtractKey(cid.MustParse(oldRoot)))))
+	mirror := must(filepath.Abs("input"))
+	f := newFixture(t)
+	writeFile("root", string(rootBlock))
+	writeFile("next/other", "other")
+	must(0, Put(t.Context(), f.gateway, f.resetConsole(), []string{"root"}, putOptions))
+	err := UpdateExport(t.Context(), f.gateway, f.resetConsole(), f.importPath(t, "next", ImportOptions{}), mirror, UpdateOptions{OldSource: oldRoot})
+	if _, statErr := os.Stat(mirror + "/lost"); !errors.Is(err, client.ErrNotFound) || statErr != nil {
+		t.Errorf("UpdateExport returned %v, and Stat %v; expected ErrNotFound and the last copy", err, statErr)
+	}
+}
+
+func TestUpdateDoesNotReplaceAMirrorByOneFile(t *testing.T) {
+	f := newFixture(t)
+	writeNumberedFiles(3)
+	root := f.importPath(t, "input", ImportOptions{})
+	err := UpdateExport(t.Context(), f.gateway, f.resetConsole(), root+"/0001", "input", UpdateOptions{OldSource: root})
+	if entries, _ := os.ReadDir("input"); err == nil || len(entries) != 3 {
+		t.Errorf("UpdateExport returned %v and left %d entries, expected an error and 3", err, len(entries))
 	}
 }

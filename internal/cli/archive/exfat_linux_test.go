@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
 // foldingDirectory holds only directories. Like exfat-fuse, it ignores the case of their names, and refuses a symbolic link with ENOSYS.
@@ -62,4 +65,48 @@ func TestExportReportsWhatExFATCannotTake(t *testing.T) {
 			t.Errorf("the directory has %v, expected the entry of only one", entries)
 		}
 	}
+}
+
+// lowerCaseDirectory finds and removes a file by foldName.
+type lowerCaseDirectory struct{ *fs.LoopbackNode }
+
+func (d *lowerCaseDirectory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	inode, errno := d.LoopbackNode.Lookup(ctx, foldName(name), out)
+	if errno != 0 || name == foldName(name) {
+		return inode, errno
+	}
+	content := must(os.ReadFile(d.RootData.Path + "/" + foldName(name))) // A LoopbackNode would open name itself.
+	return d.NewInode(ctx, &fs.MemRegularFile{Data: content, Attr: out.Attr}, fs.StableAttr{}), 0
+}
+
+func (d *lowerCaseDirectory) Unlink(ctx context.Context, name string) syscall.Errno {
+	return d.LoopbackNode.Unlink(ctx, foldName(name))
+}
+
+func TestUpdateRestoresAFileThatSharedARemovedName(t *testing.T) {
+	f, output := newFixture(t), t.TempDir()
+	writeFile("storage/scan", "content")
+	root := &lowerCaseDirectory{&fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: must(filepath.Abs("storage"))}}}
+	root.RootData.RootNode = root
+	server, err := fs.Mount(output, root, &fs.Options{MountOptions: fuse.MountOptions{DirectMount: true}})
+	if err != nil {
+		t.Skip(err)
+	}
+	defer func() { must(0, server.Unmount()) }()
+	writeFile("input/scan", "content")
+	newRoot := f.importPath(t, "input", ImportOptions{})
+	writeFile("input/Scan", "content")
+	oldRoot := f.importPath(t, "input", ImportOptions{})
+	err = UpdateExport(t.Context(), f.gateway, f.resetConsole(), newRoot, output, UpdateOptions{OldSource: oldRoot, SkipsUnchanged: true})
+	if content, _ := os.ReadFile("storage/scan"); err != nil || string(content) != "content" {
+		t.Errorf("UpdateExport returned %v and left %q, expected the file of the new tree", err, content)
+	}
+}
+
+// foldName keeps a temporary name, under which LoopbackNode creates the file.
+func foldName(name string) string {
+	if strings.HasPrefix(name, outputfile.TemporaryPrefix) {
+		return name
+	}
+	return strings.ToLower(name)
 }

@@ -68,7 +68,11 @@ func newLimitedSource(gateway *client.Client) tree.Source {
 // Export writes the entry at source, "CID" or "CID/PATH", to outputPath. An outputPath of "-" selects Stdout, and an
 // empty one the last component of source. A rerun resumes.
 func Export(ctx context.Context, gateway *client.Client, console Console, source, outputPath string) error {
-	return exportSource(ctx, gateway, console, source, outputPath, nil)
+	entry, err := resolveSource(ctx, gateway, source)
+	if err != nil {
+		return err
+	}
+	return exportEntry(ctx, console, entry, source, outputPath, nil)
 }
 
 // UpdateOptions configures UpdateExport.
@@ -88,15 +92,19 @@ func UpdateExport(ctx context.Context, gateway *client.Client, console Console, 
 	if err != nil {
 		return fmt.Errorf("--update: %w", err)
 	}
-	update := &tree.UpdateOptions{OldRoot: old.CID, SkipsUnchanged: options.SkipsUnchanged, RemovedCount: new(atomic.Int64)}
-	return exportSource(ctx, gateway, console, source, outputPath, update)
-}
-
-func exportSource(ctx context.Context, gateway *client.Client, console Console, source, outputPath string, update *tree.UpdateOptions) error {
 	entry, err := resolveSource(ctx, gateway, source)
 	if err != nil {
 		return err
+	} else if (old.Kind == tree.KindDirectory) != (entry.Kind == tree.KindDirectory) {
+		return fmt.Errorf("--update: only one of %q and %q is a directory, expected the same path in both trees", options.OldSource, source)
 	}
+	return exportEntry(ctx, console, entry, source, outputPath, &tree.UpdateOptions{
+		OldRoot: old.CID, SkipsUnchanged: options.SkipsUnchanged, RemovedCount: new(atomic.Int64),
+		IsWithheld: func(err error) bool { return errors.Is(err, client.ErrWithheld) },
+	})
+}
+
+func exportEntry(ctx context.Context, console Console, entry tree.Entry, source, outputPath string, update *tree.UpdateOptions) (err error) {
 	progress := startProgress(console, "export", true, func() int64 { return entry.Size })
 	outputPath = cmp.Or(outputPath, "./"+filepath.Base(trimSource(source)))
 	var presentBytes int64

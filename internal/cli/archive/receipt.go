@@ -37,15 +37,18 @@ type ReceiptOptions struct {
 	// ParentPath, unless empty, is the receipt of an earlier tree, whose blocks the new receipt leaves out.
 	ParentPath string
 
-	parentRoot cid.Cid
+	parent parentReceipt
 }
 
-// prepare fails if the receipt cannot be written, and sets parentRoot.
+// prepare fails if the receipt cannot be written, and sets parent.
 func (o *ReceiptOptions) prepare(ctx context.Context) (err error) {
-	if err = checkReceiptPath(o.Path); err == nil {
-		o.parentRoot, err = readParentRoot(ctx, o.ParentPath)
+	if err = checkReceiptPath(o.Path); err != nil || o.ParentPath == "" {
+		return err
 	}
-	return err
+	if o.parent, err = readParentReceipt(ctx, o.ParentPath, o.AllowsUnnotarized); err != nil {
+		return fmt.Errorf("--parent-receipt: %w", err)
+	}
+	return nil
 }
 
 // DepositWithReceipt runs deposit, which prints a manifest or CIDs, and then writes the receipt for that.
@@ -127,7 +130,7 @@ func writeReceipt(ctx context.Context, gateway *client.Client, console Console, 
 	}
 	writer := &receiptWriter{
 		gateway: gateway, pipeline: newPipeline(ctx, maxConcurrentWindows), batchSlots: semaphore.NewWeighted(maxConcurrentBatches),
-		hasCertificate: map[client.Position]bool{}, allowsUnnotarized: options.AllowsUnnotarized, parentRoot: options.parentRoot,
+		hasCertificate: map[client.Position]bool{}, allowsUnnotarized: options.AllowsUnnotarized, parent: options.parent,
 		progress: startProgress(console, "receipt", false, func() int64 { return -1 }),
 	}
 	err := createFileAt(path, func(output io.Writer) error {
@@ -159,8 +162,7 @@ type receiptWriter struct {
 	pipeline          *pipeline
 	batchSlots        *semaphore.Weighted
 	allowsUnnotarized bool
-	// parentRoot is cid.Undef unless the receipt covers only new blocks.
-	parentRoot cid.Cid
+	parent            parentReceipt
 	// roots go into the next document.
 	roots []string
 	// pending is the current window, whose blocks have pendingBytes.
@@ -174,7 +176,7 @@ type receiptWriter struct {
 }
 
 func (w *receiptWriter) addEntry(entry manifest.Entry) error {
-	if w.parentRoot.Defined() {
+	if w.parent.root.Defined() {
 		return errors.New("--parent-receipt needs a CID, not a manifest")
 	}
 	return w.addRecord(receipt.Record{Key: entry.Key, Name: entry.Name})
@@ -197,9 +199,9 @@ func (w *receiptWriter) addTrees(roots ...cid.Cid) error {
 		}
 	}
 	var isInherited map[cid.Cid]bool
-	if w.parentRoot.Defined() {
+	if w.parent.root.Defined() {
 		var err error
-		if isInherited, err = newSource(w.gateway).CollectInheritedCIDs(w.pipeline.ctx, w.parentRoot, roots[0]); err != nil {
+		if isInherited, err = newSource(w.gateway).CollectInheritedCIDs(w.pipeline.ctx, w.parent.root, roots[0]); err != nil {
 			return fmt.Errorf("compare with the tree of --parent-receipt: %w", err)
 		}
 	}
@@ -265,8 +267,11 @@ func (w *receiptWriter) writeDocuments(roots []string, records []receipt.Record,
 		document := client.Receipt{Version: signed[first].Version, Network: signed[first].Network, Certificates: []identity.Certificate{}}
 		if len(roots) > 0 {
 			document.Root, document.OtherRoots = roots[0], roots[1:]
-			if w.parentRoot.Defined() {
-				document.Version, document.Parent = receipt.ParentFormatVersion, w.parentRoot.String()
+			if w.parent.root.Defined() {
+				if w.parent.network != document.Network {
+					return fmt.Errorf("--parent-receipt is from network %s, and the gateway is in %s", w.parent.network, document.Network)
+				}
+				document.Version, document.Parent = receipt.ParentFormatVersion, w.parent.root.String()
 			}
 		}
 		for index := first; index < min(first+receipt.MaxKeyCount, len(records)); index++ {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 )
 
 // ReplaceResumable is CreateResumable for the existing file name, whose permissions it keeps. The old content stays until the new one is complete.
@@ -33,4 +35,18 @@ func (d *Directory) Remove(name string) error {
 	defer d.takeSlot()()
 	d.markUnsynced(name)
 	return d.Root.Remove(name)
+}
+
+// RemoveAll is that of Root.
+func (d *Directory) RemoveAll(name string) error {
+	d.markUnsynced(name)
+	return d.Root.RemoveAll(name)
+}
+
+// IgnoresCase reports whether name also exists in upper and in lower case, as each does on a filesystem that ignores case.
+func (d *Directory) IgnoresCase(name string) bool {
+	directory, base := filepath.Split(name)
+	_, upperErr := d.Lstat(directory + strings.ToUpper(base))
+	_, lowerErr := d.Lstat(directory + strings.ToLower(base))
+	return upperErr == nil && lowerErr == nil && strings.ToUpper(base) != strings.ToLower(base)
 }

@@ -33,6 +33,8 @@ type Change struct {
 type ChangedEntry struct {
 	Link
 	Kind Kind
+	// ReadErr, unless nil, is why Kind is unknown. Only DiffOptions.AcceptsUnreadOld leads to one.
+	ReadErr error
 }
 
 // IsDirectory accepts nil.
@@ -44,6 +46,8 @@ type DiffOptions struct {
 	SkipsAdded, SkipsDeleted bool
 	// HandleFailure may be nil. If it accepts the error of an entry that cannot be read, Diff continues without that entry.
 	HandleFailure FailureHandler
+	// AcceptsUnreadOld may be nil. If it accepts the error of an old entry's first block, Diff visits that entry with ReadErr, and nothing below it.
+	AcceptsUnreadOld func(error) bool
 }
 
 // Diff visits the paths that differ between the trees oldRoot and newRoot, depth first and in ascending order of name. visit may return fs.SkipDir.
@@ -57,12 +61,13 @@ func (s Source) Diff(ctx context.Context, oldRoot, newRoot cid.Cid, options Diff
 }
 
 // CollectInheritedCIDs returns CIDs of the tree oldRoot, among which is each entry and shard that the tree newRoot has at the same path,
-// or one above it. Below the roots, it reads only directories that differ.
+// or one above it. Below the roots, it reads only directories that differ. It omits what is below an entry that it cannot read, such as a withheld one.
 func (s Source) CollectInheritedCIDs(ctx context.Context, oldRoot, newRoot cid.Cid) (map[cid.Cid]bool, error) {
 	var mutex sync.Mutex
 	isInherited := map[cid.Cid]bool{oldRoot: true}
 	s = s.BatchFetches(ctx)
 	d := &differ{oldSource: s, newSource: s, DiffOptions: DiffOptions{SkipsAdded: true, SkipsDeleted: true}}
+	d.HandleFailure = func(error) error { return ctx.Err() }
 	d.oldSource.observeBlock = func(id cid.Cid, data []byte) error {
 		children, err := ListChildren(id, data)
 		mutex.Lock()
@@ -131,6 +136,9 @@ func (d *differ) comparePair(ctx context.Context, pairPath string, pair *linkPai
 	var oldEntry, newEntry Entry
 	readOld := func() (err error) {
 		result.change.Old, oldEntry, err = readChangedEntry(ctx, d.oldSource, pair.oldLink, depth)
+		if err != nil && d.AcceptsUnreadOld != nil && d.AcceptsUnreadOld(err) {
+			result.change.Old, err = &ChangedEntry{Link: pair.oldLink, ReadErr: err}, nil
+		}
 		return err
 	}
 	readNew := func() (err error) {
@@ -186,7 +194,7 @@ func readChangedEntry(ctx context.Context, source Source, link Link, depth int) 
 	case link.CID.Type() != cid.Raw:
 		entry, err = source.Resolve(ctx, link.CID)
 	}
-	return &ChangedEntry{link, entry.Kind}, entry, err
+	return &ChangedEntry{Link: link, Kind: entry.Kind}, entry, err
 }
 
 // pairLinks returns the names whose CIDs differ, in ascending order. It reads only the shards that differ.

@@ -54,7 +54,7 @@ func (i Importer) ImportInto(ctx context.Context, target Target, localPath strin
 	}
 	isMerged := existing != nil && !target.Replaces
 	if isMerged && existing.Kind != KindDirectory {
-		return cid.Undef, wrapEntryError(path.Join(target.Names...), ErrKindConflict)
+		return cid.Undef, wrapEntryError(path.Join(".", path.Join(target.Names...)), ErrKindConflict)
 	}
 	return i.importRootLast(func(delayed Importer) (ipld.Node, error) {
 		service := &blockService{store: delayed.Store}
@@ -214,7 +214,7 @@ func (t Target) findEntry(ctx context.Context) (*ListedEntry, error) {
 		return nil, err
 	}
 	kind, err := t.Source.getKind(ctx, link.CID)
-	return &ListedEntry{CID: link.CID, Kind: kind}, err
+	return &ListedEntry{CID: link.CID, Kind: kind}, wrapEntryError(path.Join(".", path.Join(t.Names...)), err)
 }
 
 // getKind does not read a raw block.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
@@ -27,6 +28,9 @@ type UpdateOptions struct {
 	SkipsUnchanged bool
 	// RemovedCount is increased for each removed file.
 	RemovedCount *atomic.Int64
+	// IsWithheld may be nil. An old entry for whose error it is true is removed if an import of the local one gives its CID.
+	// It must be false for a missing block, of which the output may have the last copy.
+	IsWithheld func(error) bool
 }
 
 var errLocallyChanged = fmt.Errorf("%w with other content than in the old tree, and is kept", fs.ErrExist)
@@ -36,11 +40,16 @@ func (x *exporter) updateEntry(ctx context.Context, entry Entry, rootName string
 	var removals sync.WaitGroup
 	var obsoleteDirectories []Change
 	var changedLinks []Link
+	aliases := aliasSet{}
 	x.oldCIDByName = map[string]cid.Cid{}
 	source := x.source
 	source.prefetcher = nil // It follows the order of a full export.
-	err := source.Diff(ctx, options.OldRoot, entry.CID, DiffOptions{SkipsAdded: true, HandleFailure: x.onFailure}, func(change Change) error {
+	diffOptions := DiffOptions{SkipsAdded: true, HandleFailure: x.onFailure, AcceptsUnreadOld: options.IsWithheld}
+	err := source.Diff(ctx, options.OldRoot, entry.CID, diffOptions, func(change Change) error {
 		change.Path = path.Join(rootName, change.Path)
+		if options.SkipsUnchanged && entry.Kind == KindDirectory && change.Old != nil && !change.New.IsDirectory() && x.output.IgnoresCase(change.Path) {
+			aliases.addPath(change.Path)
+		}
 		isLocalDirectory := false
 		if change.Old.IsDirectory() {
 			info, err := x.output.Lstat(change.Path)
@@ -54,6 +63,8 @@ func (x *exporter) updateEntry(ctx context.Context, entry Entry, rootName string
 		}
 		switch {
 		case change.Old == nil:
+		case change.Old.ReadErr != nil:
+			x.reportError(x.onFailure.handleEntryError(change.Path, x.removeWithheld(ctx, change, options.RemovedCount)))
 		case isLocalDirectory:
 			if !change.New.IsDirectory() {
 				obsoleteDirectories = append(obsoleteDirectories, change)
@@ -83,6 +94,9 @@ func (x *exporter) updateEntry(ctx context.Context, entry Entry, rootName string
 	if !options.SkipsUnchanged {
 		return x.writeEntry(ctx, entry, rootName, 0)
 	}
+	if changedLinks, err = aliases.appendLinks(ctx, source, entry.CID, changedLinks); err != nil {
+		return err
+	}
 	for _, link := range changedLinks {
 		x.output.KeepName(link.Name)
 	}
@@ -91,6 +105,45 @@ func (x *exporter) updateEntry(ctx context.Context, entry Entry, rootName string
 		err = cmp.Or(x.startChild(ctx, link, link.Name, false, strings.Count(link.Name, "/")+1), ctx.Err())
 	}
 	return err
+}
+
+// aliasSet has, by the path of their directory, the lower-case names of changed entries that the output also finds in another case.
+// An unchanged entry with such a name has shared the removed or replaced file.
+type aliasSet map[string]map[string]bool
+
+func (s aliasSet) addPath(entryPath string) {
+	directory, name := path.Split(entryPath)
+	if s[directory] == nil {
+		s[directory] = map[string]bool{}
+	}
+	s[directory][strings.ToLower(name)] = true
+}
+
+// appendLinks adds the entries of the tree root that have a name of s, and that links lacks. It names each by its path.
+func (s aliasSet) appendLinks(ctx context.Context, source Source, root cid.Cid, links []Link) ([]Link, error) {
+	isListed := map[string]bool{}
+	for _, link := range links {
+		isListed[link.Name] = true
+	}
+	for directory, isAlias := range s {
+		entry, err := source.Resolve(ctx, root, strings.FieldsFunc(directory, func(character rune) bool { return character == '/' })...)
+		if errors.Is(err, ErrNoEntry) || err == nil && entry.Kind != KindDirectory {
+			continue
+		}
+		var siblings []Link
+		if err == nil {
+			siblings, err = entry.ListLinks(ctx, maxDirectoryBytes)
+		}
+		if err != nil {
+			return nil, wrapEntryError(directory, err)
+		}
+		for _, link := range siblings {
+			if isAlias[strings.ToLower(link.Name)] && !isListed[directory+link.Name] {
+				links = append(links, Link{directory + link.Name, link.CID, link.Size})
+			}
+		}
+	}
+	return links, nil
 }
 
 // reportRemoval leaves a conflict at a path of the new tree to the export: an earlier run may have written that entry.
@@ -109,6 +162,35 @@ func (x *exporter) removeFile(ctx context.Context, change Change, removedCount *
 	err := x.output.Remove(change.Path)
 	if err == nil {
 		removedCount.Add(1)
+	}
+	return err
+}
+
+// removeWithheld removes the local entry at change.Path if it has the CID of the old one, which cannot be read.
+// It fails unless that entry is then absent, or is the new one.
+func (x *exporter) removeWithheld(ctx context.Context, change Change, removedCount *atomic.Int64) error {
+	info, err := x.output.Lstat(change.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || !info.IsDir() && !info.Mode().IsRegular() {
+		return cmp.Or(err, change.Old.ReadErr)
+	}
+	fileCount := int64(0)
+	if !info.IsDir() {
+		fileCount = 1
+	}
+	localCID, err := Importer{
+		Store:    func(cid.Cid, record.Record) error { return ctx.Err() },
+		SkipFile: func(string, fs.DirEntry) bool { fileCount++; return false },
+	}.Import(ctx, x.output.Root.Name()+"/"+change.Path)
+	switch {
+	case err == nil && change.New != nil && localCID == change.New.CID:
+		return nil
+	case err != nil || localCID != change.Old.CID:
+		return fmt.Errorf("it is kept, because it has another CID than the old entry: %w", errors.Join(change.Old.ReadErr, err))
+	}
+	if err = x.output.RemoveAll(change.Path); err == nil {
+		removedCount.Add(fileCount)
 	}
 	return err
 }
