@@ -2,8 +2,8 @@ package secrets
 
 import (
 	"bytes"
-	"crypto/x509"
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"regexp"
 	"slices"
@@ -44,6 +44,7 @@ var embeddedFormats = []format{
 	{kindPrivateKey, "-----BEGIN ", isArmoredKey},
 	{kindPrivateKey, "AGE-SECRET-KEY-1", compileMatcher(`^AGE-SECRET-KEY-1[02-9AC-HJ-NP-Z]{58}\b`)},
 	{kindToken, TokenPrefix, compileMatcher(`^` + TokenPrefix + `[A-Z2-7]{26}\b`)},
+	{kindToken, "FENWICK_TOKEN", isTokenAssignment},
 }
 
 // fileFormats apply to a whole file below maxKeyFileBytes.
@@ -52,6 +53,8 @@ var fileFormats = []format{
 	{kindToken, "gateway", hasGatewayToken},
 	{kindInvitation, "fenwick1", hasInvitation},
 	{kindPrivateKey, "", isBinaryKey},
+	{kindPrivateKey, "", isOpenPGPKey},
+	{kindPrivateKey, encodedArmorPrefix, hasEncodedKey},
 	{kindPrivateKey, "", compileMatcher(`^PuTTY-User-Key-File-\d: (?s:.*)\nPrivate-Lines: \d+\s+[\w+/]{40}`)},
 	{kindPrivateKey, "", compileMatcher(`^(Created: .*\n)?(Key: )?\((\d+:)?(protected-)?private-key ?\(`)}, // GnuPG.
 	{kindPrivateKey, `"PrivKey"`, compileMatcher(`"PrivKey": *"CA[\w+/]{80}`)},                             // Kubo's configuration.
@@ -100,8 +103,9 @@ func findInFile(name string, content []byte) kind {
 var (
 	armorHeaderPattern = regexp.MustCompile(`^-----BEGIN [A-Z0-9 ]{0,32}PRIVATE KEY( BLOCK)?-----`)
 	// base64LinePattern matches every line of a key but a short last one, and no word of prose.
-	base64LinePattern = regexp.MustCompile(`[A-Za-z0-9+/]{40,}`)
-	escapeReplacer    = strings.NewReplacer(`\n`, "\n", `\r`, "\n", `\/`, "/")
+	base64LinePattern   = regexp.MustCompile(`[A-Za-z0-9+/]{40,}`)
+	encodedArmorPattern = regexp.MustCompile(encodedArmorPrefix + `[A-Za-z0-9+/\r\n]+`)
+	escapeReplacer      = strings.NewReplacer(`\n`, "\n", `\r`, "\n", `\/`, "/", `\u002B`, "+", `\u002b`, "+")
 )
 
 // isArmoredKey reports whether content starts with a PEM, OpenSSH or OpenPGP private key, which may be indented, quoted or escaped.
@@ -118,13 +122,25 @@ func isArmoredKey(content []byte) bool {
 		return remainingBytes >= 96
 	}
 	for _, line := range lines { // A comment may precede the key.
-		start, _ := base64.RawStdEncoding.DecodeString(line[:40]) // The pattern admits only valid digits.
+		// No key starts with "+" or "/", but a line of a patch or a comment does. The pattern admits only valid digits.
+		start, _ := base64.RawStdEncoding.DecodeString((strings.TrimLeft(line, "+/") + line)[:40])
 		if minBytes, isKey := getMinKeyBytes(start); isKey && remainingBytes >= minBytes {
 			return true
 		}
 		remainingBytes -= base64.RawStdEncoding.DecodedLen(len(line))
 	}
 	return false
+}
+
+// encodedArmorPrefix is the start of "-----BEGIN " in base64.
+const encodedArmorPrefix = "LS0tLS1CRUdJTi"
+
+// hasEncodedKey recognizes the base64 of a key file, as in a kubeconfig or the attachment of an email.
+func hasEncodedKey(content []byte) bool {
+	return slices.ContainsFunc(encodedArmorPattern.FindAll(content, -1), func(encoded []byte) bool {
+		decoded, _ := base64.RawStdEncoding.AppendDecode(nil, encoded) // It returns the bytes before an error.
+		return findEmbedded(decoded, len(decoded)) != ""
+	})
 }
 
 // getMinKeyBytes returns the size from which a key that begins with the 30 bytes of start is not an abbreviation.
@@ -145,19 +161,41 @@ func getMinKeyBytes(start []byte) (minBytes int, isKey bool) {
 // keyBagPrefix starts the object identifiers of a plain and of an encrypted key in PKCS #12, which end with 1 and 2.
 const keyBagPrefix = "\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01"
 
+// derKeyPattern matches the hexadecimal start of PKCS #8, PKCS #1, SEC 1 and encrypted PKCS #8. crypto/x509 parses only some algorithms and curves.
+var derKeyPattern = regexp.MustCompile(`^30([0-7].|81..|82....)(0201(0[01]30(..|82....)06|0002(41|81|82)|0104(1[c-f]|[23].|4[0-2]))|30(..|81..)060[9a]2a864886f70d01(05|0c01))`)
+
 // isBinaryKey recognizes DER, PKCS #12 and an Ed25519 key of libp2p.
 func isBinaryKey(content []byte) bool {
 	if !bytes.HasPrefix(content, []byte{0x30}) {
 		return len(content) == 68 && bytes.HasPrefix(content, []byte("\x08\x01\x12\x40"))
 	}
-	_, pkcs8Err := x509.ParsePKCS8PrivateKey(content)
-	_, pkcs1Err := x509.ParsePKCS1PrivateKey(content)
-	_, sec1Err := x509.ParseECPrivateKey(content)
-	return pkcs8Err == nil || pkcs1Err == nil || sec1Err == nil ||
+	return derKeyPattern.MatchString(hex.EncodeToString(content[:min(len(content), 32)])) ||
 		bytes.Contains(content, []byte(keyBagPrefix+"\x01")) || bytes.Contains(content, []byte(keyBagPrefix+"\x02"))
 }
 
+// isOpenPGPKey recognizes the output of "gpg --export-secret-keys": a packet with a secret key, and then one with a user ID or a signature.
+func isOpenPGPKey(content []byte) bool {
+	if len(content) < 64 {
+		return false
+	}
+	var offset, length int
+	switch tag, first, second := content[0], int(content[1]), int(content[2]); {
+	case tag == 0x94 || tag == 0xc5 && first < 192:
+		offset, length = 2, first
+	case tag == 0x95:
+		offset, length = 3, first<<8|second
+	case tag == 0xc5:
+		offset, length = 3, (first-192)<<8+second+192
+	default:
+		return false
+	}
+	const versions, algorithms, nextTags = "\x04\x05\x06", "\x01\x11\x13\x16\x1b\x1c", "\xb4\xcd\xc2"
+	return offset+length < len(content) && strings.IndexByte(versions, content[offset]) >= 0 &&
+		strings.IndexByte(algorithms, content[offset+5]) >= 0 && strings.IndexByte(nextTags, content[offset+length]) >= 0
+}
+
 var (
+	assignmentPattern      = regexp.MustCompile(`^FENWICK_TOKEN["' ]*[=:]?["' ]*([A-Z2-7]{26})\b`)
 	privateExponentPattern = regexp.MustCompile(`"d"\s*:\s*"[\w-]{43,}"`)
 	unprefixedTokenPattern = regexp.MustCompile(`^[A-Z2-7]{26}\s*$`)
 	invitationPattern      = regexp.MustCompile(`fenwick1[a-z2-7]+`)
@@ -170,6 +208,12 @@ func isJSONWebKey(content []byte) bool {
 // isUnprefixedToken recognizes an administration token that was created without TokenPrefix. Letters alone may be ordinary text.
 func isUnprefixedToken(content []byte) bool {
 	return unprefixedTokenPattern.Match(content) && bytes.ContainsAny(content, "234567") && bytes.ContainsAny(content, "GHIJKLMNOPQRSTUVWXYZ")
+}
+
+// isTokenAssignment recognizes such a token as the value of the variable, as in a shell's profile or history.
+func isTokenAssignment(content []byte) bool {
+	match := assignmentPattern.FindSubmatch(content)
+	return match != nil && isUnprefixedToken(match[1])
 }
 
 // hasGatewayToken recognizes a node's configuration that sets gateway.token.

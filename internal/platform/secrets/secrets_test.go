@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -41,7 +42,8 @@ var (
 	edwardsKey = ed25519.NewKeyFromSeed(appendRandomBytes("", ed25519.SeedSize))
 	edwardsDER = must(x509.MarshalPKCS8PrivateKey(edwardsKey))
 	nodeKey    = encodeArmor("PRIVATE KEY", edwardsDER, nil)
-	rsaDER     = x509.MarshalPKCS1PrivateKey(must(rsa.GenerateKey(rand.Reader, 2048)))
+	rsaKeyPair = must(rsa.GenerateKey(rand.Reader, 2048))
+	rsaDER     = x509.MarshalPKCS1PrivateKey(rsaKeyPair)
 	rsaKey     = encodeArmor("RSA PRIVATE KEY", rsaDER, nil)
 	ecdsaKey   = must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	sshKey     = encodeArmor("OPENSSH PRIVATE KEY", appendRandomBytes("openssh-key-v1\x00", 219), nil)
@@ -63,35 +65,45 @@ func checkBothWays(t *testing.T, guard *Guard, path, content string) error {
 func createSecretFiles() map[string]string {
 	digits := strings.Repeat("Ab3", 40)
 	return map[string]string{
-		"Ed25519":            nodeKey,
-		"RSA":                rsaKey,
-		"SEC 1":              encodeArmor("EC PRIVATE KEY", must(x509.MarshalECPrivateKey(ecdsaKey)), nil),
-		"ECDSA in PKCS 8":    encodeArmor("PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(ecdsaKey)), nil),
-		"OpenSSH":            sshKey,
-		"OpenPGP":            encodeArmor("PGP PRIVATE KEY BLOCK", appendRandomBytes("\x95", 20000), map[string]string{"Comment": digits}),
-		"encrypted":          encodeArmor("RSA PRIVATE KEY", appendRandomBytes("\x00", 1200), map[string]string{"Proc-Type": "4,ENCRYPTED"}),
-		"after a public key": encodeArmor("PUBLIC KEY", must(x509.MarshalPKIXPublicKey(edwardsKey.Public())), nil) + nodeKey,
-		"CRLF":               "\ufeff" + strings.ReplaceAll(nodeKey, "\n", "\r\n"),
-		"UTF-16":             "\xff\xfe" + strings.Join(strings.Split(nodeKey, ""), "\x00"),
-		"indented":           "key: |\n  " + strings.ReplaceAll(rsaKey, "\n", "\n  "),
-		"in JSON":            strings.ReplaceAll(string(must(json.Marshal(map[string]string{"private_key": nodeKey}))), "/", `\/`),
-		"without its end":    rsaKey[:1000],
-		"PKCS 8 in DER":      string(edwardsDER),
-		"PKCS 1 in DER":      string(rsaDER),
-		"PKCS 12":            "\x30\x82\x09\x00" + keyBagPrefix + "\x02",
-		"libp2p":             "\x08\x01\x12\x40" + string(edwardsKey),
-		"Kubo":               `{"Identity": {"PrivKey": "CAES` + digits + `"}}`,
-		"JSON Web Key":       `{"kty": "OKP", "d": "` + digits + `"}`,
-		"PuTTY":              "PuTTY-User-Key-File-3: ssh-ed25519\r\nPrivate-Lines: 1\r\n" + digits,
-		"GnuPG":              "Created: 20260101T000000\nKey: (protected-private-key (ecc",
-		"age":                "# created\nAGE-SECRET-KEY-1" + strings.Repeat("Q2", 29) + "\n",
-		"token":              "export FENWICK_TOKEN=" + token + "\n",
-		"unprefixed token":   "Q7" + rand.Text()[2:] + "\n",
-		"configuration":      "capacity = '1TB'\n[gateway]\ntoken = 'swordfish'\n",
-		"invitation":         "Run: fenwick join " + invitation.Code{Ticket: []byte("ticket")}.Format() + "\n",
-		"admin.token":        "swordfish",
-		"node.key":           nodeKey[5:],
-		"Authority.key":      nodeKey[5:],
+		"Ed25519":             nodeKey,
+		"RSA":                 rsaKey,
+		"SEC 1":               encodeArmor("EC PRIVATE KEY", must(x509.MarshalECPrivateKey(ecdsaKey)), nil),
+		"ECDSA in PKCS 8":     encodeArmor("PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(ecdsaKey)), nil),
+		"OpenSSH":             sshKey,
+		"OpenPGP":             encodeArmor("PGP PRIVATE KEY BLOCK", appendRandomBytes("\x95", 20000), map[string]string{"Comment": digits}),
+		"encrypted":           encodeArmor("RSA PRIVATE KEY", appendRandomBytes("\x00", 1200), map[string]string{"Proc-Type": "4,ENCRYPTED"}),
+		"after a public key":  encodeArmor("PUBLIC KEY", must(x509.MarshalPKIXPublicKey(edwardsKey.Public())), nil) + nodeKey,
+		"CRLF":                "\ufeff" + strings.ReplaceAll(nodeKey, "\n", "\r\n"),
+		"UTF-16":              "\xff\xfe" + strings.Join(strings.Split(nodeKey, ""), "\x00"),
+		"indented":            "key: |\n  " + strings.ReplaceAll(rsaKey, "\n", "\n  "),
+		"in JSON":             strings.ReplaceAll(string(must(json.Marshal(map[string]string{"private_key": nodeKey}))), "/", `\/`),
+		"in a patch":          "+" + strings.ReplaceAll(nodeKey, "\n", "\n+"),
+		"in a comment":        "//" + strings.ReplaceAll(rsaKey, "\n", "\n//"),
+		"in JSON of .NET":     strings.ReplaceAll(encodeArmor("PRIVATE KEY", append(edwardsDER[:18:18], bytes.Repeat([]byte{0xf8, 0, 0}, 10)...), nil), "+", `\u002B`),
+		"in a kubeconfig":     "client-key-data: " + base64.StdEncoding.EncodeToString([]byte(nodeKey)) + "\n",
+		"Ed448 in DER":        string(appendRandomBytes("\x30\x47\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x71\x04\x3b\x04\x39", 57)),
+		"secp256k1 in DER":    string(appendRandomBytes("\x30\x74\x02\x01\x01\x04\x20", 111)),
+		"encrypted DER":       string(appendRandomBytes("\x30\x82\x05\x2d\x30\x57\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x05\x0d", 1312)),
+		"binary OpenPGP":      string(appendRandomBytes("\x94\x58\x04time\x16", 82)) + "\xb4\x04name",
+		"binary OpenPGP, RSA": string(appendRandomBytes("\xc5\xc2\xd8\x04time\x01", 914)) + "\xcd\x04name",
+		"unprefixed variable": "export FENWICK_TOKEN='Q7" + rand.Text()[2:] + "'\n",
+		"without its end":     rsaKey[:1000],
+		"PKCS 8 in DER":       string(edwardsDER),
+		"PKCS 1 in DER":       string(rsaDER),
+		"PKCS 12":             "\x30\x82\x09\x00" + keyBagPrefix + "\x02",
+		"libp2p":              "\x08\x01\x12\x40" + string(edwardsKey),
+		"Kubo":                `{"Identity": {"PrivKey": "CAES` + digits + `"}}`,
+		"JSON Web Key":        `{"kty": "OKP", "d": "` + digits + `"}`,
+		"PuTTY":               "PuTTY-User-Key-File-3: ssh-ed25519\r\nPrivate-Lines: 1\r\n" + digits,
+		"GnuPG":               "Created: 20260101T000000\nKey: (protected-private-key (ecc",
+		"age":                 "# created\nAGE-SECRET-KEY-1" + strings.Repeat("Q2", 29) + "\n",
+		"token":               "export FENWICK_TOKEN=" + token + "\n",
+		"unprefixed token":    "Q7" + rand.Text()[2:] + "\n",
+		"configuration":       "capacity = '1TB'\n[gateway]\ntoken = 'swordfish'\n",
+		"invitation":          "Run: fenwick join " + invitation.Code{Ticket: []byte("ticket")}.Format() + "\n",
+		"admin.token":         "swordfish",
+		"node.key":            nodeKey[5:],
+		"Authority.key":       nodeKey[5:],
 	}
 }
 
@@ -121,6 +133,11 @@ func createOrdinaryFiles() map[string]string {
 		"abbreviated Ed25519":   nodeKey[:70] + "..." + footer,
 		"abbreviated OpenSSH":   sshKey[:170] + "..." + footer,
 		"placeholder":           header + strings.Repeat(strings.Repeat("X", 64)+"\n", 25) + footer,
+		"encoded certificate":   base64.StdEncoding.EncodeToString([]byte(encodeArmor("CERTIFICATE", certificate, nil))),
+		"public key in DER":     string(must(x509.MarshalPKIXPublicKey(rsaKeyPair.Public()))),
+		"public OpenPGP key":    string(appendRandomBytes("\x98\x58\x04time\x16", 82)) + "\xb4\x04name",
+		"OpenPGP's first byte":  "\x94\x58\x04time\x16" + strings.Repeat("a", 200),
+		"variable in a manual":  "export FENWICK_TOKEN=ABCDEFGHIJKLMNOPQRSTUVWXYZ\n",
 		"alphabet":              "ABCDEFGHIJKLMNOPQRSTUVWXYZ\n",
 		"digits":                strings.Repeat("23", 13),
 		"metric":                "fenwick_records_total 5\nfenwick_" + strings.Repeat("A", 27),
