@@ -13,8 +13,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/fenwick-commons/fenwick/internal/platform/outputfile"
 )
 
 // foldingDirectory holds only directories. Like exfat-fuse, it ignores the case of their names, and refuses a symbolic link with ENOSYS.
@@ -67,26 +65,26 @@ func TestExportReportsWhatExFATCannotTake(t *testing.T) {
 	}
 }
 
-// lowerCaseDirectory finds and removes a file by foldName.
-type lowerCaseDirectory struct{ *fs.LoopbackNode }
+// caseInsensitiveDirectory finds and removes a file by its name in any case.
+type caseInsensitiveDirectory struct{ *fs.LoopbackNode }
 
-func (d *lowerCaseDirectory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	inode, errno := d.LoopbackNode.Lookup(ctx, foldName(name), out)
-	if errno != 0 || name == foldName(name) {
+func (d *caseInsensitiveDirectory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	inode, errno := d.LoopbackNode.Lookup(ctx, d.findName(name), out)
+	if errno != 0 || name == d.findName(name) {
 		return inode, errno
 	}
-	content := must(os.ReadFile(d.RootData.Path + "/" + foldName(name))) // A LoopbackNode would open name itself.
+	content := must(os.ReadFile(d.RootData.Path + "/" + d.findName(name))) // A LoopbackNode would open name itself.
 	return d.NewInode(ctx, &fs.MemRegularFile{Data: content, Attr: out.Attr}, fs.StableAttr{}), 0
 }
 
-func (d *lowerCaseDirectory) Unlink(ctx context.Context, name string) syscall.Errno {
-	return d.LoopbackNode.Unlink(ctx, foldName(name))
+func (d *caseInsensitiveDirectory) Unlink(ctx context.Context, name string) syscall.Errno {
+	return d.LoopbackNode.Unlink(ctx, d.findName(name))
 }
 
 func TestUpdateRestoresAFileThatSharedARemovedName(t *testing.T) {
 	f, output := newFixture(t), t.TempDir()
 	writeFile("storage/scan", "content")
-	root := &lowerCaseDirectory{&fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: must(filepath.Abs("storage"))}}}
+	root := &caseInsensitiveDirectory{&fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: must(filepath.Abs("storage"))}}}
 	root.RootData.RootNode = root
 	server, err := fs.Mount(output, root, &fs.Options{MountOptions: fuse.MountOptions{DirectMount: true}})
 	if err != nil {
@@ -103,10 +101,12 @@ func TestUpdateRestoresAFileThatSharedARemovedName(t *testing.T) {
 	}
 }
 
-// foldName keeps a temporary name, under which LoopbackNode creates the file.
-func foldName(name string) string {
-	if strings.HasPrefix(name, outputfile.TemporaryPrefix) {
-		return name
+// findName returns the spelling in which the directory has name.
+func (d *caseInsensitiveDirectory) findName(name string) string {
+	for _, entry := range must(os.ReadDir(d.RootData.Path)) {
+		if strings.EqualFold(entry.Name(), name) {
+			return entry.Name()
+		}
 	}
-	return strings.ToLower(name)
+	return name
 }

@@ -43,10 +43,16 @@ func (d *Directory) RemoveAll(name string) error {
 	return d.Root.RemoveAll(name)
 }
 
-// IgnoresCase reports whether name also exists in upper and in lower case, as each does on a filesystem that ignores case.
+// IgnoresCase reports whether the directory of name finds a file by a name in another case. It tests a temporary file,
+// because FUSE caches each spelling that is looked up, and keeps it after the file's removal.
 func (d *Directory) IgnoresCase(name string) bool {
-	directory, base := filepath.Split(name)
-	_, upperErr := d.Lstat(directory + strings.ToUpper(base))
-	_, lowerErr := d.Lstat(directory + strings.ToLower(base))
-	return upperErr == nil && lowerErr == nil && strings.ToUpper(base) != strings.ToLower(base)
+	defer d.takeSlot()()
+	file, temporaryName, err := createTemporary(d.Root, name)
+	if err != nil {
+		return false
+	}
+	directory, base := filepath.Split(temporaryName)
+	_, err = d.Root.Lstat(directory + strings.ToUpper(base))
+	_, _ = file.Close(), d.Root.Remove(temporaryName) // A later run removes a leftover.
+	return err == nil
 }

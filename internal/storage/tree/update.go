@@ -47,8 +47,8 @@ func (x *exporter) updateEntry(ctx context.Context, entry Entry, rootName string
 	diffOptions := DiffOptions{SkipsAdded: true, HandleFailure: x.onFailure, AcceptsUnreadOld: options.IsWithheld}
 	err := source.Diff(ctx, options.OldRoot, entry.CID, diffOptions, func(change Change) error {
 		change.Path = path.Join(rootName, change.Path)
-		if options.SkipsUnchanged && entry.Kind == KindDirectory && change.Old != nil && !change.New.IsDirectory() && x.output.IgnoresCase(change.Path) {
-			aliases.addPath(change.Path)
+		if options.SkipsUnchanged && entry.Kind == KindDirectory && change.Old != nil && !change.New.IsDirectory() {
+			aliases.addPath(x.output, change.Path)
 		}
 		isLocalDirectory := false
 		if change.Old.IsDirectory() {
@@ -107,16 +107,19 @@ func (x *exporter) updateEntry(ctx context.Context, entry Entry, rootName string
 	return err
 }
 
-// aliasSet has, by the path of their directory, the lower-case names of changed entries that the output also finds in another case.
+// aliasSet has, by the path of their directory, the lower-case names of changed entries, or nil if the output distinguishes case there.
 // An unchanged entry with such a name has shared the removed or replaced file.
 type aliasSet map[string]map[string]bool
 
-func (s aliasSet) addPath(entryPath string) {
+func (s aliasSet) addPath(output *outputfile.Directory, entryPath string) {
 	directory, name := path.Split(entryPath)
-	if s[directory] == nil {
-		s[directory] = map[string]bool{}
+	isAlias, isTested := s[directory]
+	if !isTested && output.IgnoresCase(entryPath) {
+		isAlias = map[string]bool{}
 	}
-	s[directory][strings.ToLower(name)] = true
+	if s[directory] = isAlias; isAlias != nil {
+		isAlias[strings.ToLower(name)] = true
+	}
 }
 
 // appendLinks adds the entries of the tree root that have a name of s, and that links lacks. It names each by its path.
@@ -126,6 +129,9 @@ func (s aliasSet) appendLinks(ctx context.Context, source Source, root cid.Cid, 
 		isListed[link.Name] = true
 	}
 	for directory, isAlias := range s {
+		if isAlias == nil {
+			continue
+		}
 		entry, err := source.Resolve(ctx, root, strings.FieldsFunc(directory, func(character rune) bool { return character == '/' })...)
 		if errors.Is(err, ErrNoEntry) || err == nil && entry.Kind != KindDirectory {
 			continue
