@@ -167,6 +167,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [The speed work against aa26e3ce, on one machine](decisions/speed-benchmarks.md)
 - [The baseline](decisions/baseline.md)
 - [Where the time goes: the main job on 1,000 nodes and 100 machines](decisions/full-size-baseline.md), and [after the work on speed](decisions/full-size-speed.md)
+- [Where the time goes on 1,000, 4,000 and 10,000 nodes, at 216cdb68](decisions/large-network-baseline.md), and [the tools for such networks](decisions/large-network-tools.md)
 - [Results of the first release](decisions/first-release-results.md)
 - [Measuring returns and joins of full-size records](decisions/full-size-runs.md)
 - [Pruning, uploads and reads against the first release](decisions/release-comparison.md)

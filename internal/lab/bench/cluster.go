@@ -294,14 +294,14 @@ func (c *cluster) measureUsage(ctx context.Context, prefix string, phase func() 
 		return before, err
 	}
 	stopProfiles := c.startProfiles(ctx, prefix)
-	startedAt, generatorSeconds := time.Now(), getOwnCPUSeconds()
+	startedAt, generatorSeconds := time.Now(), GetOwnCPUSeconds()
 	phaseError := phase()
 	after, err := c.readUsage()
 	usage, seconds, report := after.add(before, -1), time.Since(startedAt).Seconds(), c.session.report
 	if err == nil {
 		report.Add(prefix+"node_cpu_seconds", usage.CPUSeconds)
 		report.Add(prefix+"node_cores_used", usage.CPUSeconds/seconds)
-		report.Add(prefix+"generator_cores_used", (getOwnCPUSeconds()-generatorSeconds)/seconds)
+		report.Add(prefix+"generator_cores_used", (GetOwnCPUSeconds()-generatorSeconds)/seconds)
 		report.Add(prefix+"disk_read_mb", usage.DiskReadBytes/1e6)
 		report.Add(prefix+"disk_written_mb", usage.DiskWrittenBytes/1e6)
 	}

@@ -158,7 +158,7 @@ func measureTransportRate(totalBytes int) (float64, error) {
 		return 0, err
 	}
 	defer connection.Close()
-	startSeconds := getOwnCPUSeconds()
+	startSeconds := GetOwnCPUSeconds()
 	receivedBytes, err := io.Copy(io.Discard, connection)
-	return float64(receivedBytes) / (getOwnCPUSeconds() - startSeconds), errors.Join(err, sender.Wait())
+	return float64(receivedBytes) / (GetOwnCPUSeconds() - startSeconds), errors.Join(err, sender.Wait())
 }

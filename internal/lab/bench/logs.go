@@ -15,6 +15,9 @@ import (
 // logDirectory has the nodes' logs, in the directory of a devnet and in that of a run.
 const logDirectory = "logs"
 
+// ReturnLogMessage is in the line that a node logs when it finds that it was evicted.
+const ReturnLogMessage = `msg="returning after a departure"`
+
 // exitWatcher has the exit status of a node that is no child of the devnet's methods. The zero value knows none.
 type exitWatcher struct {
 	state atomic.Pointer[os.ProcessState]
@@ -33,7 +36,7 @@ func (w *exitWatcher) watchProcess(pid int) {
 // describeExits returns an error with the exit status and the end of the log of each of nodes that should run, and does not.
 func describeExits(nodes []*node) (err error) {
 	for _, current := range nodes {
-		if current.pid == 0 || checkProcess(current.pid) == nil {
+		if current.pid == 0 || CheckProcess(current.pid) == nil {
 			continue
 		}
 		exit := devnet.Node{Name: current.name, LogFile: current.logPath}.DescribeExit()
@@ -75,7 +78,7 @@ func (c *cluster) reportEvictionsOfRunningNodes() error {
 		if err != nil {
 			return err
 		}
-		evictionCount += max(bytes.Count(content, []byte(`msg="returning after a departure"`))-killCounts[current], 0)
+		evictionCount += max(bytes.Count(content, []byte(ReturnLogMessage))-killCounts[current], 0)
 	}
 	c.session.report.AddHeadline("running_eviction_count", float64(evictionCount))
 	return nil

@@ -179,7 +179,7 @@ func (r *membersRun) waitUntil(ctx context.Context, goal string, isReached func(
 	defer cancel()
 	r.session.printProgress("waiting for %s", goal)
 	for !isReached() {
-		if err := cmp.Or(sleep(ctx, memberPollInterval), checkProcess(r.process.Process.Pid)); err != nil {
+		if err := cmp.Or(sleep(ctx, memberPollInterval), CheckProcess(r.process.Process.Pid)); err != nil {
 			return fmt.Errorf("wait for %s: %w", goal, err)
 		}
 	}
@@ -323,7 +323,7 @@ func (r *membersRun) measurePhase(ctx context.Context, prefix string, profileDur
 	usage, _, usageErr := r.readUsage()
 	duration := time.Since(startedAt)
 	status, statusErr := r.gateway.GetStatus(ctx)
-	socketCount, socketErr := countSockets(r.process.Process.Pid)
+	socketCount, _, socketErr := ReadProcessSize(r.process.Process.Pid)
 	if err := errors.Join(err, tasks.Wait(), usageErr, statusErr, socketErr); err != nil {
 		return cost, err
 	}

@@ -104,7 +104,7 @@ func (s *session) waitWithTimeout(ctx context.Context, timeout time.Duration, go
 			for checkNode(index, current) != nil {
 				err := sleep(ctx, pollInterval)
 				if err == nil && current.pid != 0 {
-					err = checkProcess(current.pid)
+					err = CheckProcess(current.pid)
 				}
 				if err != nil {
 					return nil, fmt.Errorf("wait until %s: %w: %w", goal, err, describeShortfall(index))

@@ -86,7 +86,7 @@ func (l Load) measureRequests(ctx context.Context, s *session) (err error) {
 			log.addResult(latency, err)
 		}
 	}
-	startedAt, generatorSeconds := time.Now(), getOwnCPUSeconds()
+	startedAt, generatorSeconds := time.Now(), GetOwnCPUSeconds()
 	reads, uploads, err := s.runTraffic(ctx, "", foreground, func() error {
 		_, err := s.readMissingKeys(ctx, "", l.Rates.Reads/readsPerMissingRead, func() error { return sleep(ctx, l.Duration) })
 		return err
@@ -95,7 +95,7 @@ func (l Load) measureRequests(ctx context.Context, s *session) (err error) {
 		return err
 	}
 	s.report.Add("start_unix_seconds", float64(startedAt.Unix()))
-	s.report.Add("generator_cores_used", (getOwnCPUSeconds()-generatorSeconds)/time.Since(startedAt).Seconds())
+	s.report.Add("generator_cores_used", (GetOwnCPUSeconds()-generatorSeconds)/time.Since(startedAt).Seconds())
 	s.report.addSlowestRequests("read", reads)
 	s.report.addSlowestRequests("upload", uploads)
 	s.report.Add("upload_refusal_count", float64(outcomes.refusalCount))

@@ -37,12 +37,12 @@ func (c *cluster) recordTimeline(ctx context.Context, path string, phase func() 
 
 // sampleTimeline returns once ctx is done.
 func (c *cluster) sampleTimeline(ctx context.Context) (rows [][]Figure, err error) {
-	first, err := readMachineSample(c.session.directory)
+	first, err := ReadMachineSample(c.session.directory)
 	initial, _ := getStatuses(ctx, c.listRunning()) // A node that does not answer counts as zero.
 	for previous, ticks := first, time.Tick(sampleInterval); err == nil; {
 		<-ticks
-		var current machineSample
-		current, err = readMachineSample(c.session.directory)
+		var current MachineSample
+		current, err = ReadMachineSample(c.session.directory)
 		statuses, _ := getStatuses(ctx, c.listRunning())
 		if ctx.Err() != nil {
 			break

@@ -13,13 +13,13 @@ import (
 )
 
 func TestMachineFiguresAreDifferencesOfSamples(t *testing.T) {
-	earlier := machineSample{
-		takenAt: time.Unix(100, 0), cpu: procfs.CPUStat{User: 50, Idle: 50},
-		device: blockdevice.IOStats{WriteIOs: 10, WriteSectors: 1000, WriteTicks: 10, IOsTotalTicks: 500},
+	earlier := MachineSample{
+		takenAt: time.Unix(100, 0), CPU: procfs.CPUStat{User: 50, Idle: 50},
+		Device: blockdevice.IOStats{WriteIOs: 10, WriteSectors: 1000, WriteTicks: 10, IOsTotalTicks: 500},
 	}
-	later := machineSample{
-		takenAt: time.Unix(102, 0), cpu: procfs.CPUStat{User: 55, Idle: 51, Iowait: 1, Steal: 1},
-		device: blockdevice.IOStats{WriteIOs: 110, WriteSectors: 1_001_000, WriteTicks: 310, IOsTotalTicks: 2000, FlushRequestsCompleted: 4, TimeSpentFlushing: 20},
+	later := MachineSample{
+		takenAt: time.Unix(102, 0), CPU: procfs.CPUStat{User: 55, Idle: 51, Iowait: 1, Steal: 1},
+		Device: blockdevice.IOStats{WriteIOs: 110, WriteSectors: 1_001_000, WriteTicks: 310, IOsTotalTicks: 2000, FlushRequestsCompleted: 4, TimeSpentFlushing: 20},
 	}
 	report := Report{Figures: later.computeFigures(earlier)}
 	for name, expected := range map[string]float64{

@@ -52,14 +52,19 @@ func readMemoryUsage(pid int) (memoryUsage, error) {
 	}
 	status, statusError := process.NewStatus()
 	mappings, mappingsError := process.ProcSMapsRollup()
-	return memoryUsage{toMebibytes(status.VmRSS), toMebibytes(status.VmHWM), toMebibytes(mappings.Pss), toMebibytes(status.RssAnon + status.RssShmem)}, errors.Join(statusError, mappingsError)
+	return memoryUsage{toMebibytes(status.VmRSS), toMebibytes(status.VmHWM), toMebibytes(mappings.Pss), getPrivateMebibytes(status)}, errors.Join(statusError, mappingsError)
+}
+
+func getPrivateMebibytes(status procfs.ProcStatus) float64 {
+	return toMebibytes(status.RssAnon + status.RssShmem)
 }
 
 func toMebibytes[Integer int64 | uint64](byteCount Integer) float64 {
 	return float64(byteCount) / (1 << 20)
 }
 
-func getOwnCPUSeconds() float64 {
+// GetOwnCPUSeconds returns the processor time of this process.
+func GetOwnCPUSeconds() float64 {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on invalid arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
@@ -102,23 +107,24 @@ func measureUnsharedBytes(directory string) (allocatedBytes int64, err error) {
 	return allocatedBytes, err
 }
 
-// countSockets returns the number of sockets that the process with pid has open.
-func countSockets(pid int) (socketCount int, err error) {
+// ReadProcessSize returns the number of open sockets of the process with pid, and its memory without the pages of files.
+func ReadProcessSize(pid int) (socketCount int, privateMebibytes float64, err error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
+	status, statusErr := process.NewStatus()
 	targets, err := process.FileDescriptorTargets()
 	for _, target := range targets {
 		if strings.HasPrefix(target, "socket:") {
 			socketCount++
 		}
 	}
-	return socketCount, err
+	return socketCount, getPrivateMebibytes(status), errors.Join(statusErr, err)
 }
 
-// checkProcess returns an error if the process with pid has exited.
-func checkProcess(pid int) error {
+// CheckProcess returns an error if the process with pid has exited.
+func CheckProcess(pid int) error {
 	process, err := procfs.NewProc(pid)
 	if err == nil {
 		if statistics, err := process.Stat(); err == nil && statistics.State != "Z" {

@@ -150,13 +150,23 @@ func (c *cluster) verifyFinalState(ctx context.Context) error {
 
 // checkLog verifies the log in logDirectory, and requires an entry for each copy that holder once had and that is not in heldKeys.
 func (s *session) checkLog(ctx context.Context, network *identity.Network, logDirectory string, holder placement.Position, heldKeys []record.Key) error {
-	var loggedKeys []record.Key
+	var paths []string
 	// A node that has never pruned may have no log file.
 	if files, _ := os.ReadDir(logDirectory); len(files) > 0 {
-		if _, err := prunelog.Verify(ctx, []string{logDirectory}, prunelog.VerifyOptions{Network: network}); err != nil {
+		paths = []string{logDirectory}
+		if _, err := prunelog.Verify(ctx, paths, prunelog.VerifyOptions{Network: network}); err != nil {
 			return fmt.Errorf("invalid prune log: %w", err)
 		}
-		if err := prunelog.ReadDeletions([]string{logDirectory}, func(deletion prunelog.Deletion) error {
+	}
+	return CheckDeletionsLogged(paths, holder, s.workload.Ledger.ListCopies(holder, 0), heldKeys)
+}
+
+// CheckDeletionsLogged requires an entry of holder in the logs at paths for each of storedKeys that is not in heldKeys, which ascend.
+// It modifies storedKeys, and verifies no signature.
+func CheckDeletionsLogged(paths []string, holder placement.Position, storedKeys, heldKeys []record.Key) error {
+	var loggedKeys []record.Key
+	if len(paths) > 0 {
+		if err := prunelog.ReadDeletions(paths, func(deletion prunelog.Deletion) error {
 			if deletion.Pruner == holder {
 				loggedKeys = append(loggedKeys, deletion.Key)
 			}
@@ -166,7 +176,7 @@ func (s *session) checkLog(ctx context.Context, network *identity.Network, logDi
 		}
 	}
 	slices.SortFunc(loggedKeys, record.Key.Compare)
-	return checkDeletionsLogged(s.workload.Ledger.ListCopies(holder, 0), heldKeys, loggedKeys)
+	return checkDeletionsLogged(storedKeys, heldKeys, loggedKeys)
 }
 
 // listIntactKeys returns, in ascending order, the keys of the records in a stopped node's store whose bytes have the right hash.

@@ -95,6 +95,24 @@ func (c *Cluster) Restart(ctx context.Context, options RestartOptions, names ...
 	return c.waitUntilServing(ctx, nodes)
 }
 
+// Spawn starts the named node, which may be a spare, unless it has a process. It does not wait for its gateway.
+func (c *Cluster) Spawn(name string) (node Node, err error) {
+	err = c.runLocked(func(state *manifest) error {
+		entries, err := state.findLocalEntries([]string{name})
+		if err == nil && entries[0].IsSpare {
+			entries[0].IsSpare = false
+			err = c.writeManifest(state)
+		}
+		if err != nil {
+			return err
+		}
+		err = c.spawnNodes(context.Background(), state, entries, 0)
+		node = c.describeNodes(state, entries)[0]
+		return err
+	})
+	return node, err
+}
+
 func (o RestartOptions) changesConfig() bool { return o.NewAddress || o.CapacityBytes != 0 }
 
 func (c *Cluster) prepareRestart(state *manifest, node *entry, options RestartOptions) (err error) {

@@ -88,12 +88,29 @@ type Selector func() record.Key
 // NewSkewedSelector chooses 80% of reads by a Zipf distribution with exponent 1 over entries,
 // and 20% by a crawl that starts at the least popular record.
 func NewSkewedSelector(entries []record.Entry) Selector {
-	crawl := NewCrawlSelector(entries)
+	return newSkewedSelector(len(entries), 0, func(index int) record.Key { return entries[index].Key })
+}
+
+// NewDerivedSelector is NewSkewedSelector for the first recordCount records of seed, which other processes have uploaded.
+// It generates each record that it chooses, and its crawl skips crawlOffset records.
+func NewDerivedSelector(seed uint64, recordCount int, sizes SizeDistribution, crawlOffset int) Selector {
+	source := NewWorkload(seed)
+	return newSkewedSelector(recordCount, crawlOffset, func(index int) (key record.Key) {
+		_ = source.useRecord(uint64(index+1), sizes, func(item record.Record) error {
+			key = item.Key
+			return nil
+		})
+		return key
+	})
+}
+
+func newSkewedSelector(count, crawlOffset int, getKey func(index int) record.Key) Selector {
+	var crawledCount atomic.Int64
 	return func() record.Key {
 		if rand.Float64() < 0.2 {
-			return crawl()
+			return getKey(count - 1 - (crawlOffset+int(crawledCount.Add(1)-1))%count)
 		}
-		return entries[drawZipfRank(rand.Float64, len(entries))-1].Key
+		return getKey(drawZipfRank(rand.Float64, count) - 1)
 	}
 }
 

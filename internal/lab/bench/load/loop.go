@@ -32,6 +32,8 @@ type openLoop struct {
 	rate        float64
 	operation   func() (size int, err error)
 	measurement Measurement
+	// observe, unless nil, gets each request in place of measurement.
+	observe Observer
 	// nextIndex is the first request that is not claimed. None that is scheduled after endAt is ever claimed.
 	nextIndex, endAt atomic.Int64
 	// unattendedIndex is the first request for whose scheduled time no worker sleeps.
@@ -51,7 +53,19 @@ func RunOpenLoop(ctx context.Context, rate float64, operation Operation) *Measur
 
 // RunSizedOpenLoop is RunOpenLoop for an operation that returns the size of its record, for Measurement.SplitBySize.
 func RunSizedOpenLoop(ctx context.Context, rate float64, operation func() (size int, err error)) *Measurement {
-	l := &openLoop{start: time.Now(), rate: rate, operation: operation, handoff: make(chan time.Duration)}
+	return (&openLoop{rate: rate, operation: operation}).run(ctx)
+}
+
+// Observer gets each request of a loop as it ends, in any goroutine. startDelay is the time from scheduledAt until it was sent.
+type Observer func(scheduledAt time.Time, startDelay time.Duration, err error)
+
+// RunObservedOpenLoop is RunOpenLoop for a caller that keeps its own statistics. It returns an error if the loop could not run.
+func RunObservedOpenLoop(ctx context.Context, rate float64, operation Operation, observe Observer) error {
+	return (&openLoop{rate: rate, operation: func() (int, error) { return 0, operation() }, observe: observe}).run(ctx).FirstError
+}
+
+func (l *openLoop) run(ctx context.Context) *Measurement {
+	l.start, l.handoff = time.Now(), make(chan time.Duration)
 	l.endAt.Store(math.MaxInt64)
 	if err := l.runSchedule(ctx); err != nil {
 		l.measurement.addSample(0, 0, 0, 0, err)
@@ -134,7 +148,11 @@ func (l *openLoop) runWorker(scheduledAt time.Duration, hasRequest bool) {
 		if startDelay <= RequestTimeout {
 			size, err = l.operation()
 		}
-		part.addSample(scheduledAt, startDelay, time.Since(l.start)-scheduledAt, size, err)
+		if l.observe != nil {
+			l.observe(l.start.Add(scheduledAt), startDelay, err)
+		} else {
+			part.addSample(scheduledAt, startDelay, time.Since(l.start)-scheduledAt, size, err)
+		}
 	}
 }
 

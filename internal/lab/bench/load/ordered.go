@@ -50,7 +50,7 @@ func (w *Workload) PreloadInKeyOrder(ctx context.Context, driver Driver, clientC
 		}
 		gateway, gatewayClient := findGateway(items[len(items)/2].Key)
 		for _, item := range uploadBatch(ctx, gatewayClient, items) {
-			if err := retryOperation(ctx, func() error {
+			if err := RetryOperation(ctx, func() error {
 				if _, err := driver.Upload(gateway, item); err != nil {
 					return w.noteError(fmt.Errorf("upload %s through %s: %w", item.Key, gateway, err))
 				}

@@ -142,7 +142,7 @@ func (w *Workload) Preload(ctx context.Context, driver Driver, clientCount, reco
 		defer w.buffers.Put(buffer)
 		item := w.Generator.GenerateRecordIn(keys, sizes, *buffer)
 		*buffer = item.Data
-		return retryOperation(ctx, func() error { return w.uploadRecord(driver, item) })
+		return RetryOperation(ctx, func() error { return w.uploadRecord(driver, item) })
 	})
 }
 
@@ -163,7 +163,7 @@ func (w *Workload) ReadAll(ctx context.Context, driver Driver, clientCount int, 
 	crawl := NewCrawlSelector(entries)
 	_, err := RunUntilError(ctx, clientCount, len(entries), func() error {
 		key := crawl()
-		return retryOperation(ctx, func() error { return w.ReadRecord(driver, key) })
+		return RetryOperation(ctx, func() error { return w.ReadRecord(driver, key) })
 	})
 	return err
 }
@@ -182,8 +182,8 @@ func RunUntilError(ctx context.Context, clientCount, requestCount int, operation
 	return measurement, context.Cause(ctx)
 }
 
-// retryOperation backs off exponentially for about 20 seconds, or for 5 minutes while the answer is 429. A wrong answer is final.
-func retryOperation(ctx context.Context, operation Operation) error {
+// RetryOperation backs off exponentially for about 20 seconds, or for 5 minutes while the answer is 429. A wrong answer is final.
+func RetryOperation(ctx context.Context, operation Operation) error {
 	const maxDelay, failureTimeout, refusalTimeout = 5 * time.Second, 20 * time.Second, 5 * time.Minute
 	for delay, totalDelay := 10*time.Millisecond, time.Duration(0); ; delay = min(2*delay, maxDelay) {
 		err, timeout := operation(), failureTimeout
