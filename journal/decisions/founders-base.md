@@ -49,6 +49,9 @@ Ranges are of 3 nodes. Own disk omits hard-linked files. The peak includes the s
 | Shared files, MB | 45.3 | 45.3 | 0.07 + 28.9 | |
 | `devnet prepare` of 40 nodes, s | | 0.7–1.0 | 0.16 | |
 
+The base's hash takes about 20 ms. What remains for each founder is a pass over the base's rows, and at the first start `ListAffected`, which is half of its profile: it hashes every
+member's panel points to find those on whose panel the node is. `bench members --founder` gives `disk_mb` 2.2, and 10.5 after a mass event shortened to 5 s.
+
 Invitations, with the registrar, its panel and one more founder running on loopback. One run each. No invited node could become active, because its own panel was not running.
 
 | Founders; file | Registrar | Volunteer | `join` | Start of the node |
@@ -58,6 +61,9 @@ Invitations, with the registrar, its panel and one more founder running on loopb
 | 40,000; version 3 | New | New | 1.2 s, in 105 requests | 0.78 s |
 | 40,000; version 3 | Either is 216cdb68 | | Refused for the size, as before | |
 | 1,000; version 3 | Either is 216cdb68 | | 0.08–0.09 s | 0.06 s |
+
+A network of 210 running founders with a base and the real `hour` passed the cluster test's steps on 1 and 32 rings: a damaged file, an invited node that became active,
+and receipts and both log verifiers with the network file alone.
 
 ## Recovery snapshots
 
