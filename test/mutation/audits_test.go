@@ -65,7 +65,7 @@ func init() {
 			{verify, "options.AcceptedLosses = nil", ""},
 		}},
 		{"placeholder of a removal is listed", detectByTest("protocol/membership", "TestPlaceholderOfARemovalIsNotListed"), []edit{
-			{"protocol/membership/directory.go", "retirement.IsRetiredTombstone(member.Summarize(), d.position)", "retirement == nil"},
+			{"protocol/membership/directory.go", "retirement.IsRetiredTombstone(member.Summarize(), d.position)", "(retirement == nil)"},
 		}},
 		{"notary logs a stale table", detectByTest("testing/sim", "TestReturningNotaryLogsNoEvictedMemberAsActive"), []edit{
 			{"server/notary/recorder.go", "return localState.IsTableCurrent ||", "return true ||"},
