@@ -35,4 +35,21 @@ A chunk's first attempt at a stalled group still holds one of the four requests 
 - **K165.** "Check every part" continued the sample's check, so 64 of 67 results were old, and shown as just proved: green with 3 of 12 nodes killed. Each check now starts empty, and one that lasts over a minute gives its interval instead of "just". It costs 64 more proofs.
 - **K170.** A SHA-256 that is no record gave "no such deposit", although the file was there in parts. The page now says what a checksum can find, and the API's 404 has a `hint`.
 - **K175.** The full check shows bytes of the total that the root states, which needs no walk in advance, and can be stopped. A typed path is literal, and is unescaped only if that does not exist. Listings and error pages link to the page, for browsers only, because mirroring tools follow links.
-- **PDFs** were attachments, for fear of their scripts. In Chromium 156 the viewer ignores the header's sandbox, but runs scripts apart from the page. With a PDF whose button was clicked, `app.alert` and an ordinary link worked, and a `javascript:` link, a `SubmitForm` action and `submitForm()` sent no request to the gateway. No other browser was tried.
+- **PDFs** were attachments, for fear of their scripts. In Chromium 156 the viewer ignores the header's sandbox, but runs scripts apart from the page. With a PDF whose button was clicked, `app.alert` and an ordinary link worked, and a `javascript:` link, a `SubmitForm` action and `submitForm()` sent no request to the gateway. In Firefox 153 the viewer has the origin `resource://pdf.js`, and HTML under a PDF's name does not run. The page stores no token.
+
+## A test by a model that did not write the page
+
+Firefox 153 ran against 12 nodes on one ring, 3 of them of 216cdb68.
+
+**A changed file was deposited wrongly, with a valid receipt.** Chromium fails each read of a file that has changed since its choice. Firefox reads the new bytes up to the old size. So it did at 216cdb68, but a wait of 15 minutes makes that likelier.
+
+| Change | Result |
+| --- | --- |
+| Rewritten between **Stop** and **Continue** | A mix of both versions, whose new parts had no check for secrets |
+| Truncated there | A tree of 6 MB whose download ends after 1 MB |
+| Saved with more text before **Deposit** | Slices have the new text, cut at the old size |
+
+The first read is now a stream, which has the actual length, and keeps a 32-bit checksum of each chunk. The upload compares each chunk before it sends it. That read takes 5.5 s for 2 GiB, with the search for secrets, and now also runs if secrets are allowed.
+`lastModified` does not help, because Firefox keeps its first value. SHA-256 would need HTTPS. `TestDepositPageRefusesAFileThatHasChanged` emulates those reads in Chromium.
+
+**No fault** showed in: files of 0 bytes to 8 MiB at the borders of chunks and windows; a receipt, which verified; **Stop** and **Continue** while 3 holders were paused; renamed copies of `node.key`, `admin.token` and `config.toml`; a token after 2 GiB; paths with `%20`, spaces and `#?`; a download of 141 MB; K170's text.

@@ -26,7 +26,9 @@ const simulateDeposit = `async (getRate, resetsConnection) => {
 	fetch = async (_, { body }) => body ? new Promise((resolve, reject) => uploads.add({ size: body.byteLength, sentBytes: 0, startedAt: now, resolve, reject }))
 		: createResponse(200, { remaining_bytes: null });
 	const file = { name: "file", size: 40 * chunkBytes, slice: () => ({ arrayBuffer: async () => new ArrayBuffer(chunkBytes) }) };
-	new Deposit(file).saveFile(new Session(), () => {}).then(() => { outcome = "saved"; }, error => { outcome = error.message; });
+	const deposit = new Deposit({ ...file, stream: () => new Blob([new ArrayBuffer(file.size)]).stream() });
+	await deposit.prepareFile(new Session(), () => {}, true);
+	deposit.saveFile(new Session(), () => {}).then(() => { outcome = "saved"; }, error => { outcome = error.message; });
 	for (const channel = new MessageChannel(); !outcome && now < 3_600_000; now += stepMilliseconds) {
 		await new Promise(resolve => { channel.port1.onmessage = resolve; channel.port2.postMessage(null); });
 		for (const timer of timers) if (timer.dueAt <= now && timers.delete(timer)) timer.run();

@@ -228,6 +228,50 @@ func TestDepositPageSendsASecretOnlyForItsName(t *testing.T) {
 	b.waitForValue("document.body.innerText", "second.tar is saved")
 }
 
+// emulateFirefoxFiles is JavaScript that makes every File read currentFile as Firefox reads a file that has changed on the disk:
+// without an error, a stream to the new end, and a slice to the old one.
+const emulateFirefoxFiles = `File.prototype.stream = function () { return Blob.prototype.stream.call(globalThis.currentFile ?? this); },
+	File.prototype.slice = function (start, end) { return Blob.prototype.slice.call(globalThis.currentFile ?? this, start, Math.min(end, this.size)); }`
+
+func TestDepositPageRefusesAFileThatHasChanged(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	if b == nil {
+		t.Skip("needs chromium on PATH")
+	}
+	g := startStallingGateway(t)
+	for _, testCase := range []struct {
+		name, newParts string
+		isDuringWait   bool
+	}{
+		{"extended", `[original, "more"]`, false},
+		{"truncated", `[original.slice(0, 1000)]`, false},
+		{"truncated during a wait", `[original.slice(0, -1)]`, true},
+		{"rewritten during a wait", `[original.slice(0, -2), "\0\0"]`, true},
+	} {
+		path, content := writeRandomFile(t, testCase.name, 2*tree.ChunkBytes+4)
+		content = append(content, "end"...) // The last chunk ends within a word of the checksum.
+		requireNoError(t, os.WriteFile(path, content, 0o644))
+		g.stalledKey.Store(new(record.ComputeKey(content[2*tree.ChunkBytes:])))
+		b.openPage(g.server.URL + "/deposit")
+		b.waitForValue(emulateFirefoxFiles)
+		b.runSteps(chromedp.SetUploadFiles("#file", []string{path}))
+		if testCase.isDuringWait {
+			b.pressKeyOn("deposit-button", kb.Enter)
+			b.waitForValue("document.body.innerText", "1 part waits")
+			b.pressKeyOn("cancel", kb.Enter)
+			b.waitForValue("document.body.innerText", "Continue")
+		}
+		g.stalledKey.Store(nil)
+		b.waitForValue(fmt.Sprintf(`(original => { globalThis.currentFile = new Blob(%s); })(new Blob(document.getElementById("file").files))`, testCase.newParts))
+		b.pressKeyOn("deposit-button", kb.Enter)
+		b.waitForValue(`/could not be read|is saved in/.test(document.body.innerText)`, "true")
+		if text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText")); err != nil || !strings.Contains(text, "may have changed") {
+			t.Fatalf("%s: the page shows %q with the error %v, expected a refusal", testCase.name, text, err)
+		}
+	}
+}
+
 func TestDepositPageDoesNotWaitForANotaryThatDoesNotExist(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)

@@ -17,10 +17,10 @@ import (
 
 // listRefusedNames is a JavaScript function that sets refusedNames to those of files, which are in base64, that the deposit page refuses.
 const listRefusedNames = `async files => {
-	const { checkForSecrets, SecretError } = await import("./deposit-secrets.js"), names = [];
+	const { SecretError } = await import("./deposit-secrets.js"), { scanFile } = await import("./deposit-file.js"), names = [];
 	for (const [name, content] of Object.entries(files)) {
 		const file = new File([await (await fetch("data:;base64," + content)).blob()], name.replace(/^.*\//, ""));
-		if (await checkForSecrets(file, new AbortController().signal, () => {}).catch(error => error) instanceof SecretError) names.push(name);
+		if (await scanFile(file, new AbortController().signal, () => {}).catch(error => error) instanceof SecretError) names.push(name);
 	}
 	globalThis.refusedNames = "\n" + names.join("\n") + "\n";
 }`

@@ -1,6 +1,7 @@
 // Finds private keys and Fenwick's credentials in a file, by the rules of package secrets. A test compares the two.
 
-const windowBytes = 4 << 20, maxSecretBytes = 8 << 10, maxKeyFileBytes = 64 << 10;
+export const maxSecretBytes = 8 << 10;
+const maxKeyFileBytes = 64 << 10;
 const privateKey = "a private key", token = "an access code", invitation = "an invitation code";
 const credentialNames = new Map([["node.key", privateKey], ["authority.key", privateKey], ["admin.token", token]]);
 
@@ -80,13 +81,8 @@ function findInSmallFile(name, bytes) {
     fileFormats.find(([, ...patterns]) => patterns.every(pattern => pattern.test(text)))?.[0] || findEmbedded(text);
 }
 
-// checkForSecrets reads all of file, and throws a SecretError if it has a secret.
-export async function checkForSecrets(file, signal, reportProgress) {
-  for (let offset = 0; offset < file.size; offset += windowBytes) {
-    signal.throwIfAborted();
-    reportProgress(offset, file.size);
-    const bytes = new Uint8Array(await file.slice(offset, offset + windowBytes + maxSecretBytes).arrayBuffer());
-    const kind = file.size < maxKeyFileBytes ? findInSmallFile(file.name, bytes) : findEmbedded(new TextDecoder("latin1").decode(bytes));
-    if (kind) throw new SecretError(kind);
-  }
+// checkForSecrets throws a SecretError if bytes, a part of file, has a secret. A file below maxKeyFileBytes must be one part.
+export function checkForSecrets(file, bytes) {
+  const kind = file.size < maxKeyFileBytes ? findInSmallFile(file.name, bytes) : findEmbedded(new TextDecoder("latin1").decode(bytes));
+  if (kind) throw new SecretError(kind);
 }

@@ -1,6 +1,7 @@
 // Saves one file, and collects its receipt.
 
 import { GatewayError, parseJSON } from "./deposit-client.js";
+import { readChunk, scanFile } from "./deposit-file.js";
 import { completeQueue, createTaker, retryRequest } from "./deposit-queue.js";
 import { chunkBytes, formatCID, rawCodec, saveTree } from "./deposit-tree.js";
 
@@ -28,6 +29,7 @@ function findReceiptError(item, allowsUnnotarized) {
 
 // Deposit is one file. After a failure, each method continues where it has stopped.
 export class Deposit {
+  #checksums;
   #chunks = [];
   // #nodeKeys has, for each level of the tree, the keys of the saved blocks with links.
   #nodeKeys = [];
@@ -84,13 +86,18 @@ export class Deposit {
     });
   }
 
-  // saveFile sets cid. It reads a chunk for each attempt, so it holds only those that are being sent.
+  // prepareFile is scanFile, unless a chunk has been saved.
+  async prepareFile(session, reportProgress, allowsSecrets) {
+    if (!this.hasStarted) this.#checksums = await scanFile(this.file, session.signal, reportProgress, allowsSecrets);
+  }
+
+  // saveFile follows prepareFile, and sets cid. It reads a chunk for each attempt, so it holds only those that are being sent.
   async saveFile(session, reportProgress) {
-    const chunkCount = Math.max(1, Math.ceil(this.file.size / chunkBytes));
+    const chunkCount = this.#checksums.length;
     reportProgress(this.#savedBytes, this.file.size);
     await this.#checkQuota(session, chunkCount);
     await this.#saveMissing(session, this.#chunks, chunkCount, async index => {
-      const content = await this.file.slice(index * chunkBytes, (index + 1) * chunkBytes).arrayBuffer();
+      const content = await readChunk(this.file, this.#checksums, index);
       const key = await this.#saveBlock(session, content);
       if (!this.#chunks[index]) this.#savedBytes += content.byteLength; // An attempt of a stopped session may have saved it.
       this.#chunks[index] = this.#describeChunk(index, key);

@@ -3,7 +3,7 @@
 import { GatewayError, getDepositAccess, Session } from "./deposit-client.js";
 import { removeOldDownloads } from "./deposit-download.js";
 import { closeLookup, isDownloading, lookUpLocation } from "./deposit-lookup.js";
-import { checkForSecrets, SecretError } from "./deposit-secrets.js";
+import { SecretError } from "./deposit-secrets.js";
 import { Deposit, QuotaError } from "./deposit-upload.js";
 import { addListener, describeError, describeWait, formatBytes, formatCount, getElement, setText, setVisible } from "./deposit-view.js";
 
@@ -73,9 +73,8 @@ async function startDeposit() {
   setVisible("deposit-form", false);
   const { file } = deposit;
   const failure = await runDepositStep(`Depositing ${file.name}`, async session => {
-    if (!deposit.hasStarted && !getElement("allow-secret").checked) {
-      await checkForSecrets(file, session.signal, (readBytes, totalBytes) => showProgress(readBytes, totalBytes, "Looking for private keys in it. Nothing has been sent yet."));
-    }
+    const allowsSecrets = getElement("allow-secret").checked, activity = allowsSecrets ? "Reading it." : "Looking for private keys in it.";
+    await deposit.prepareFile(session, (readBytes, totalBytes) => showProgress(readBytes, totalBytes, `${activity} Nothing has been sent yet.`), allowsSecrets);
     await deposit.saveFile(session, (savedBytes, totalBytes) =>
       showProgress(savedBytes, totalBytes, `${formatBytes(savedBytes)} of ${formatBytes(totalBytes)} saved. Keep this page open.`));
   });
