@@ -155,6 +155,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [What the archive commands may leave out, rename or call saved](decisions/archive-commands.md)
 - [Editing stored trees](decisions/tree-edits.md)
 - [The survey's verdict in a large network, its capacity (K168), and health after an isolation (K174)](decisions/survey-thresholds.md)
+- [One retry queue for the commands and the Go client (K176)](decisions/retry-queue.md)
 - [One retry queue for the deposit page, and its bugs K165, K170 and K175](decisions/deposit-page-queue.md)
 - [Deposits of many small files, and CAR files](decisions/deposit-batches.md)
 - [One health verdict, and the status of the whole archive](decisions/health.md)
