@@ -162,7 +162,7 @@ func getMinKeyBytes(start []byte) (minBytes int, isKey bool) {
 const keyBagPrefix = "\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01"
 
 // derKeyPattern matches the hexadecimal start of PKCS #8, PKCS #1, SEC 1 and encrypted PKCS #8. crypto/x509 parses only some algorithms and curves.
-var derKeyPattern = regexp.MustCompile(`^30([0-7].|81..|82....)(0201(0[01]30(..|82....)06|0002(41|81|82)|0104(1[c-f]|[23].|4[0-2]))|30(..|81..)060[9a]2a864886f70d01(05|0c01))`)
+var derKeyPattern = regexp.MustCompile(`^30([0-7].|81..|82....)(0201(0030(..|82....)06|01300506032b65|0002(41|81|82)|0104(1[c-f]|[23].|4[0-2]))|30(..|81..)060[9a]2a864886f70d01(05|0c01))`)
 
 // isBinaryKey recognizes DER, PKCS #12 and an Ed25519 key of libp2p.
 func isBinaryKey(content []byte) bool {

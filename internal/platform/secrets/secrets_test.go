@@ -134,6 +134,7 @@ func createOrdinaryFiles() map[string]string {
 		"abbreviated OpenSSH":   sshKey[:170] + "..." + footer,
 		"placeholder":           header + strings.Repeat(strings.Repeat("X", 64)+"\n", 25) + footer,
 		"encoded certificate":   base64.StdEncoding.EncodeToString([]byte(encodeArmor("CERTIFICATE", certificate, nil))),
+		"curve parameters":      "\x30\x81\xf7\x02\x01\x01\x30\x2c\x06\x07\x2a\x86\x48\xce\x3d\x01\x01",
 		"public key in DER":     string(must(x509.MarshalPKIXPublicKey(rsaKeyPair.Public()))),
 		"public OpenPGP key":    string(appendRandomBytes("\x98\x58\x04time\x16", 82)) + "\xb4\x04name",
 		"OpenPGP's first byte":  "\x94\x58\x04time\x16" + strings.Repeat("a", 200),

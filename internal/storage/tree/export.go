@@ -302,16 +302,20 @@ func (x *exporter) writeFile(ctx context.Context, entry Entry, name string) erro
 	if err := x.output.CreateResumable(name, write, isFetchFailure); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	// An earlier export has written the file, or a concurrent one.
-	info, err := x.output.Root.Lstat(name)
-	if err != nil {
-		return err
+	checkWritten := func() error { // By an earlier export, or a concurrent one.
+		info, err := x.output.Root.Lstat(name)
+		if err != nil {
+			return err
+		} else if info.Size() != entry.Size {
+			return outputfile.ErrOtherContent
+		}
+		return x.checkExistingFile(name, info, measureMatch)
 	}
-	if err = outputfile.ErrOtherContent; info.Size() == entry.Size {
-		err = x.checkExistingFile(name, info, measureMatch)
-	}
-	if errors.Is(err, outputfile.ErrOtherContent) {
-		return x.replaceFile(ctx, name, write)
+	err := checkWritten()
+	if _, isListed := x.oldCIDByName[name]; isListed && errors.Is(err, outputfile.ErrOtherContent) {
+		if err = x.replaceFile(ctx, name, write); errors.Is(err, fs.ErrExist) && checkWritten() == nil {
+			return nil
+		}
 	}
 	return err
 }

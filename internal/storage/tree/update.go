@@ -201,13 +201,9 @@ func (x *exporter) removeWithheld(ctx context.Context, change Change, removedCou
 	return err
 }
 
-// replaceFile gives name the content of write. It fails with fs.ErrExist unless an update's old tree has a file there, which name still matches.
+// replaceFile gives name the content of write. It fails with fs.ErrExist unless name, which is in oldCIDByName, still matches the old tree.
 func (x *exporter) replaceFile(ctx context.Context, name string, write func(*os.File) error) error {
-	oldCID, isListed := x.oldCIDByName[name]
-	if !isListed {
-		return outputfile.ErrOtherContent
-	}
-	matched, err := x.matchOldEntry(ctx, name, oldCID, KindFile)
+	matched, err := x.matchOldEntry(ctx, name, x.oldCIDByName[name], KindFile)
 	if err != nil {
 		return err
 	}

@@ -126,6 +126,17 @@ func TestUpdateKeepsAFileThatChangesDuringItsDownload(t *testing.T) {
 	}
 }
 
+func TestUpdateAcceptsTheFileOfAConcurrentUpdate(t *testing.T) {
+	store, oldFiles, newFiles := newCountingStore(), map[string]string{"file": "old"}, map[string]string{"file": "corrected"}
+	mirror, entry := writeFiles(t.TempDir(), oldFiles), must(store.newSource().Resolve(t.Context(), store.importFiles(t, newFiles)))
+	_, err := Export(t.Context(), entry, mirror, ExportOptions{
+		Progress: writerFunc(func() { writeFiles(mirror, newFiles) }), DescriptorCount: 64, Update: &UpdateOptions{OldRoot: store.importFiles(t, oldFiles)},
+	})
+	if err != nil || !maps.Equal(readFiles(mirror), newFiles) {
+		t.Errorf("Export returned %v and left %q, expected the new file", err, readFiles(mirror))
+	}
+}
+
 func TestUpdateRestoresUnchangedFilesByDefault(t *testing.T) {
 	store := newCountingStore()
 	oldRoot, newRoot := store.importFiles(t, map[string]string{"a/kept": "kept"}), store.importFiles(t, map[string]string{"a/kept": "kept", "new": "new"})

@@ -61,7 +61,7 @@ const fileFormats = [
   [token, /^[A-Z2-7]{26}\s*$/, /[2-7]/, /[G-Z]/],
   [token, /^(\s|#.*\r?\n)*(\[|[\w.]+ *=)/, /^[ \t]*(\[gateway\][^\n]*\n([ \t]*([^[\s][^\n]*)?\r?\n)*?[ \t]*|gateway\.)token[ \t]*=[ \t]*["'][^"'\n]/m], // config.toml.
   [invitation, /fenwick1[a-z2-7]{100}/],
-  [privateKey, /^\x30([^\x81\x82]|\x81.|\x82..)\x02\x01([\0\x01]\x30(.|\x82..)\x06|\0\x02[\x41\x81\x82]|\x01\x04[\x1c-\x42])/s], // DER: PKCS #8, PKCS #1 and SEC 1.
+  [privateKey, /^\x30([^\x81\x82]|\x81.|\x82..)\x02\x01(\0\x30(.|\x82..)\x06|\x01\x30\x05\x06\x03\x2b\x65|\0\x02[\x41\x81\x82]|\x01\x04[\x1c-\x42])/s], // DER: PKCS #8, PKCS #1 and SEC 1.
   [privateKey, /^\x30([^\x81\x82]|\x81.|\x82..)\x30(.|\x81.)\x06[\x09\x0a]\x2a\x86\x48\x86\xf7\x0d\x01(\x05|\x0c\x01)/s], // Encrypted PKCS #8.
   [privateKey, { test: isOpenPGPKey }],
   [privateKey, { test: hasEncodedKey }],
