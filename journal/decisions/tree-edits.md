@@ -52,3 +52,23 @@ With 60,000 files and one ring, one run each:
 | --- | --- | --- |
 | Receipt | 163 MB, 11.6 s | 5.5 MB, 0.5 s; verifying both takes 10.7 s |
 | Mirror, with 2,000 files added and 2,001 removed | 2.8 to 3.1 s | 0.9 s; 0.2 s with `--changes-only` |
+
+## Review
+
+A tester, a model that did not write the code, used real processes with the real `hour`: 9 and 210 members on 32 rings, and 8 of 216cdb68 on one.
+
+| Tried | Result |
+| --- | --- |
+| 11 seeded runs of 15 to 39 random edits, with odd names, links and directories at the sharding threshold | Each root equalled Kubo's. `diff`, both kinds of mirror, their reruns and the chain of receipts matched a model. |
+| Trees that Kubo built with 9 sets of parameters | All were edited, mirrored and read back by Kubo. A rewritten directory loses its mode and time. |
+| SIGKILL during `--into` and `--update`; 40 of 210 members paused for 25 s; read-only directories | Each rerun completed, and left no temporary file. |
+| 100,000 names in a directory, 30,000 directories, a depth of 256 | At most 8 s and 170 MB, but 370 MB for `rm` of 15,000 paths |
+
+| Found | Change |
+| --- | --- |
+| After a takedown, `rm --parent-receipt` gave no receipt, and a mirror kept the withheld file or directory. | An unreadable entry is inherited from no parent. An update compares a withheld one with the CID of the local entry. It keeps one that is missing, which may be the last copy. `diff` still reports both as left out, because their kind is unknown. |
+| A truncated or unnotarized parent, or one from another network, gave exit status 0 and a receipt that never verifies. | The whole parent is read: 0.6 s against 0.06 s for 61 MB. One that has a parent itself and is cut after a whole line still passes. |
+| The temporary file of a killed command could fail `verify` in a directory of receipts. | It is skipped. |
+| `export CID/file -o mirror --update CID` replaced the whole mirror by that file. | It is refused. |
+| On exFAT, `--changes-only` removed `a.txt`, and with it an equal `A.txt` that the new tree has, with exit status 0. | Names that differ only in case from a changed one are exported too. Looking up the other spelling to test the filesystem broke renames on exfat-fuse, which caches it, so a temporary file is used. If one of two such names gets other content, the conflict may show only in the next full run. |
+| Two concurrent updates reported each other's files as local changes. | A conflict is checked against the new tree again. |

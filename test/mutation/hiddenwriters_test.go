@@ -13,7 +13,10 @@ func init() {
 			{"server/denylist/file.go", "if version.isUnlinked {", "if false {"},
 		}},
 		{"a checksum that is no record is accepted", detectByTest("server/denylist", "TestChecksumThatIsNoRecordIsReported"), []edit{
-			{"server/denylist/checksums.go", "hasIneffective || !isStored", "hasIneffective"},
+			{"server/denylist/checksums.go", "hasIneffective || !isEffective", "hasIneffective"},
+		}},
+		{"the imported copy of a listed record is ignored", detectByTest("server/denylist", "TestChecksumOfARecordThatIsAlsoImportedIsReported"), []edit{
+			{"server/denylist/checksums.go", "len(data) <= tree.ChunkBytes", "len(data) >= 0"},
 		}},
 		{"a read-only access log is a disk fault", detectByTest("server/daemon", "TestReadOnlyAccessLogIsADiskFaultOnlyWithTheDataDirectory"), []edit{
 			{"server/daemon/access.go", " && errors.Is(dataErr, syscall.EROFS)", ""},

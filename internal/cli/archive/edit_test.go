@@ -19,6 +19,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/server/gateway"
 	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakenode"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // depositWithReceipt returns the root that deposit prints.
@@ -129,6 +130,24 @@ func TestParentReceiptMustBeAbleToSupportTheNewOne(t *testing.T) {
 	writeFile("receipts/"+outputfile.TemporaryPrefix+"1", whole[:100])
 	f.depositWithReceipt(t, "new", "whole", deposit)
 	must(0, VerifyReceipt(t.Context(), f.resetConsole(), "new", VerifyReceiptOptions{Network: fakenode.Network, ParentPaths: []string{"receipts"}}))
+}
+
+func TestKnownBugTruncatedParentWithAnAncestorIsAccepted(t *testing.T) {
+	f := newFixture(t)
+	deposit := func(console Console) error {
+		return Import(t.Context(), f.gateway, console, "input", ImportOptions{UploadOptions: uploadOptions})
+	}
+	writeNumberedFiles(1)
+	f.depositWithReceipt(t, "1", "", deposit)
+	writeNumberedFiles(receipt.MaxKeyCount + 1)
+	f.depositWithReceipt(t, "2", "1", deposit)
+	firstLine, _, _ := strings.Cut(string(must(os.ReadFile("2"))), "\n")
+	writeFile("2", firstLine)
+	var symptom error
+	if DepositWithReceipt(t.Context(), f.gateway, f.resetConsole(), ReceiptOptions{Path: "3", ParentPath: "2"}, deposit) == nil {
+		symptom = VerifyReceipt(t.Context(), f.resetConsole(), "3", VerifyReceiptOptions{Network: fakenode.Network, ParentPaths: []string{"1", "2"}})
+	}
+	knownbug.Expect(t, "truncated parent", symptom)
 }
 
 func TestWithheldEntriesLeaveTheReceiptAndTheMirror(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"testing/iotest"
 
 	"github.com/fenwick-commons/fenwick/internal/core/invitation"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 func must[Value any](value Value, err error) Value {
@@ -115,6 +116,15 @@ func TestSecretsAreRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugKeyInALargeUTF16FileIsAccepted(t *testing.T) {
+	content := "\xff\xfe" + strings.Join(strings.Split(nodeKey+strings.Repeat(" ", maxKeyFileBytes), ""), "\x00")
+	var symptom error
+	if checkBothWays(t, &Guard{}, "transcript.txt", content) == nil {
+		symptom = errors.New("CheckFile has accepted a private key")
+	}
+	knownbug.Expect(t, "K159", symptom)
 }
 
 func createOrdinaryFiles() map[string]string {

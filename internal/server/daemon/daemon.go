@@ -142,10 +142,7 @@ func Run(ctx context.Context, options Options) error {
 	gatewayConfig.DataDirectory, gatewayConfig.PruneLogDirectory = absolutePath, directory.GetPath(datadir.PruneLogDirectory)
 	gatewayConfig.ListenAddress, gatewayConfig.DepartureTimeout = listener.Addr().String(), credentials.Network.DepartureTimeout()
 	server := gateway.New(gatewayConfig)
-	go gatewayConfig.Denylist.WatchChecksums(ctx, func(key record.Key) error {
-		_, err := running.ReadRecord(key, api.AdmitAll)
-		return err
-	}, logger)
+	go gatewayConfig.Denylist.WatchChecksums(ctx, func(key record.Key) ([]byte, error) { return running.ReadRecord(key, api.AdmitAll) }, logger)
 	logger.Info("node started", "position", credentials.Certificate.Position, "gateway", "http://"+listener.Addr().String(),
 		"addresses", p2p.FormatPeer(transport.Peer{PublicKey: credentials.Certificate.PublicKey, Addresses: link.transport.GetAddresses()}))
 

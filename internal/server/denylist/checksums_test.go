@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/storage/tree"
 )
 
 func TestChecksumThatIsNoRecordIsReported(t *testing.T) {
@@ -20,11 +23,11 @@ func TestChecksumThatIsNoRecordIsReported(t *testing.T) {
 	readCount, absenceErr := 0, api.ErrBusy
 	lookUp := func(expected bool) {
 		t.Helper()
-		results = file.lookUpChecksums(results, func(key record.Key) error {
+		results = file.lookUpChecksums(results, func(key record.Key) ([]byte, error) {
 			if readCount++; key == stored {
-				return nil
+				return nil, nil
 			}
-			return absenceErr
+			return nil, absenceErr
 		}, slog.New(slog.NewTextHandler(log, nil)))
 		if actual := file.HasIneffectiveChecksum(); actual != expected {
 			t.Errorf("HasIneffectiveChecksum() = %t, expected %t", actual, expected)
@@ -40,4 +43,27 @@ func TestChecksumThatIsNoRecordIsReported(t *testing.T) {
 	must(0, os.WriteFile(file.path, []byte(valid), 0o600))
 	must(file.Reload(time.Now()))
 	lookUp(false)
+}
+
+func TestChecksumOfARecordThatIsAlsoImportedIsReported(t *testing.T) {
+	content := strings.Repeat("a", tree.ChunkBytes+1)
+	key, blocks := record.ComputeKey([]byte(content)), map[record.Key][]byte{}
+	root := must(tree.Importer{Store: func(_ cid.Cid, block record.Record) error { blocks[block.Key] = block.Data; return nil }}.ImportStream(strings.NewReader(content)))
+	for _, testCase := range []struct {
+		otherLine            string
+		isImported, expected bool
+	}{{"", false, false}, {"", true, true}, {root.String() + "\n", true, false}} {
+		file := createFile(t, key.String()+"  filing.pdf\n"+testCase.otherLine)
+		file.lookUpChecksums(nil, func(requested record.Key) ([]byte, error) {
+			if requested == key {
+				return []byte(content), nil
+			} else if testCase.isImported && blocks[requested] != nil {
+				return blocks[requested], nil
+			}
+			return nil, api.ErrNotFound
+		}, slog.New(slog.DiscardHandler))
+		if actual := file.HasIneffectiveChecksum(); actual != testCase.expected {
+			t.Errorf("in case %+v, HasIneffectiveChecksum() = %t", testCase, actual)
+		}
+	}
 }

@@ -56,7 +56,7 @@ func (n *gatewayHealthNode) GetStatus() api.Status {
 	}
 	if n.denylist.HasIneffectiveChecksum() {
 		problems = append(problems, api.Problem{Code: health.CodeAlarm, Health: api.HealthWarning,
-			Summary: "A checksum on the gateway's denylist matches no record, so its file may be readable.", Advice: "See the node's log for the line, and list the file's CID instead."})
+			Summary: "A checksum on the gateway's denylist matches no record or not its imported copy, so its file may be readable.", Advice: "See the node's log for the line, and list the file's CID instead."})
 	}
 	status := n.Node.GetStatus()
 	if len(problems) > 0 {

@@ -114,7 +114,8 @@ func TestRandomEditsMatchAFullImport(t *testing.T) {
 	root := must(store.newImporter().Import(t.Context(), writeFiles(directory, initial)))
 	formatChangeCount, wasSharded := 0, false
 	for step := range 16 {
-		before, editedRoot := readFiles(directory), cid.Undef
+		var editedRoot cid.Cid
+		before := readFiles(directory)
 		if step%2 == 0 {
 			added := map[string]string{fmt.Sprintf("a/%d/%d", random.IntN(3), random.IntN(3)): strings.Repeat(fmt.Sprint(step), ChunkBytes*random.IntN(3))}
 			for range 60 {
