@@ -27,6 +27,16 @@ func init() {
 		{"a published copy is not verified", detectByTest("server/founderfile", "TestFileBesideTheNetworkFileIsVerified"), []edit{
 			{file, "Open(content, memberbase.Hash(named.SHA256), nil)", "Open(content, memberbase.ComputeHash(content), nil)"},
 		}},
+		{"another network's table passes for a damaged one", detectByTest("protocol/membership", "TestTableOfAnotherNetworkIsRefusedWithoutItsBase"), []edit{
+			{"protocol/membership/statestore/store.go", " && table.CheckAuthority(s.bases.network.Authority) == nil", ""},
+		}},
+		{"another network's base is replaced", detectByTest("server/founderfile", "TestFileOfAnotherNetworksDirectoryIsKept"), []edit{
+			{"server/founderfile/savedtable.go", "table.CheckAuthority(config.Network.Authority)", "error(nil)"},
+		}},
+		{"the saved members are not asked", detectByTest("server/founderfile", "TestSavedMembersSupplyTheFileAfterTheFoundersHaveLeft"), []edit{
+			{file, "config.Contacts, savedMembers)", "config.Contacts, savedMembers[:0])"},
+		}},
+		{"a symbolic link to it is refused", detectByTest("server/founderfile", "TestSymbolicLinkIsFollowed"), []edit{{file, "statefile.IsFatalLoadError(loadErr)", "false"}}},
 		{"a download is not verified", byLiars, []edit{{transfer, "memberbase.Hash(named.SHA256)", "memberbase.ComputeHash(content)"}}},
 		{"short pages prolong a download", byLiars, []edit{{transfer, "len(page) != expectedSize", "len(page) > expectedSize"}}},
 		{"another key's certificate gets it", byAccess, []edit{{transfer, "request.Certificate.PublicKey != sender || ", ""}}},

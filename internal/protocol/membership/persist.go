@@ -2,7 +2,6 @@ package membership
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -46,7 +45,7 @@ func (p *statePersister) load(config Config) (latest statefile.State, snapshot *
 	states := saved.States
 	for _, latest = range states {
 		if err := latest.CheckAuthority(p.network.Authority); err != nil {
-			return latest, nil, fmt.Errorf("the data directory belongs to another network; restore its network file and certificate, or use a new directory: %w", err)
+			return latest, nil, err
 		}
 	}
 	snapshot, err = p.snapshots.Load(p.network.Authority)

@@ -107,8 +107,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	foundersBase, err := founderfile.Load(ctx, founderfile.Config{
-		FS: disk, Logger: logger, Network: credentials.Network, Certificate: credentials.Certificate, NetworkPath: options.NetworkPath,
-		Transport: link.transport, Contacts: bootstrap,
+		FS: disk, Logger: logger, Network: credentials.Network, Certificate: credentials.Certificate,
+		DataDirectory: options.DataDirectory, NetworkPath: options.NetworkPath, Transport: link.transport, Contacts: bootstrap,
 	})
 	if err != nil {
 		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)

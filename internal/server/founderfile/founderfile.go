@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
@@ -30,10 +31,10 @@ type Config struct {
 	Logger      *slog.Logger
 	Network     *identity.Network
 	Certificate identity.Certificate
-	// NetworkPath, unless empty, is that of a network file outside the data directory.
-	NetworkPath string
-	Transport   transport.Transport
-	// Contacts are members to ask besides the listed founders.
+	// DataDirectory is the path of FS. NetworkPath, unless empty, is that of a network file outside it.
+	DataDirectory, NetworkPath string
+	Transport                  transport.Transport
+	// Contacts are members to ask besides the listed founders and those of the saved member table.
 	Contacts []transport.Peer
 }
 
@@ -49,14 +50,20 @@ func Load(ctx context.Context, config Config) (*memberbase.Base, error) {
 	if loadErr == nil {
 		return base, nil
 	}
-	if config.NetworkPath != "" {
-		var err error
+	savedMembers, err := sampleSavedMembers(config)
+	if err != nil {
+		return nil, err
+	}
+	config.Contacts = slices.Concat(config.Contacts, savedMembers)
+	if statefile.IsFatalLoadError(loadErr) { // FS follows no symbolic link out of the data directory.
+		base, _ = readBase(config.DataDirectory, named) // loadErr has the cause of any other failure.
+	}
+	if base == nil && config.NetworkPath != "" {
 		base, err = readBase(filepath.Dir(config.NetworkPath), named)
 		loadErr = errors.Join(loadErr, err)
 	}
 	if base == nil {
 		config.Logger.Warn("fetching the founders' file from a member", "size_bytes", named.SizeBytes, "cause", loadErr)
-		var err error
 		if base, err = fetchBase(ctx, config); err != nil {
 			return nil, fmt.Errorf("the node needs %s with SHA-256 %s; copy it from the authority or any member into the data directory, "+
 				"or add a running member to peers.bootstrap:\n%w", Name, hash, errors.Join(loadErr, err))

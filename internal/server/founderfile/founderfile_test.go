@@ -19,7 +19,10 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/membertable"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership/statefile"
 )
 
 var (
@@ -90,7 +93,7 @@ func newFixture(t *testing.T) *fixture {
 	f.members = &fakeMembers{handlers: map[identity.PublicKey]func(*wire.GetFounders) transport.Message{}}
 	filesystem, err := vfs.NewOS(f.directory)
 	requireSuccess(t, err)
-	f.Config = Config{FS: filesystem, Logger: slog.New(slog.DiscardHandler), Network: network, Certificate: testCertificate, Transport: f.members}
+	f.Config = Config{FS: filesystem, DataDirectory: f.directory, Logger: slog.New(slog.DiscardHandler), Network: network, Certificate: testCertificate, Transport: f.members}
 	return f
 }
 
@@ -182,6 +185,47 @@ func TestFetchOutlastsLyingMembers(t *testing.T) {
 		return server.HandleGetFounders(testCertificate.PublicKey, request)
 	}
 	f.requireInstalled()
+}
+
+func TestSymbolicLinkIsFollowed(t *testing.T) {
+	f, target := newFixture(t), filepath.Join(t.TempDir(), Name)
+	requireSuccess(t, errors.Join(os.WriteFile(target, f.content, 0o644), os.Symlink(target, filepath.Join(f.directory, Name))))
+	f.requireInstalled()
+}
+
+// saveTable saves a table of authority. Its base, its table file and its log have the members with the keys 0xa0, 0xa1 and 0xa2.
+func (f *fixture) saveTable(authority identity.PublicKey) {
+	createState := func(keyByte byte) statefile.State {
+		certificate := identity.IssueCertificate(testAuthority, identity.PublicKey{keyByte}, placement.Position{keyByte})
+		return statefile.State{Authority: &authority, Generation: 1, Members: []membertable.SavedMember{{Member: new(identity.NewFounder(testAuthority, certificate, nil))}}}
+	}
+	account, accountErr := quota.Open(f.FS, 1<<30)
+	content, err := memberbase.EncodeFounders(1, []identity.Member{*createState(0xa0).Members[0].Member})
+	requireSuccess(f.t, errors.Join(accountErr, err))
+	table, log := createState(0xa1), statefile.New(f.FS, account, "log")
+	table.Base = new(memberbase.ComputeHash(content))
+	requireSuccess(f.t, errors.Join(
+		f.FS.MakeDirectory(statefile.Directory), statefile.WriteBase(f.FS, account, content, *table.Base),
+		statefile.New(f.FS, account, "table").ReplaceState(table), log.ResetLog(), log.AppendEntry(createState(0xa2)),
+	))
+}
+
+func TestSavedMembersSupplyTheFileAfterTheFoundersHaveLeft(t *testing.T) {
+	for _, keyByte := range []byte{0xa0, 0xa1, 0xa2} {
+		f := newFixture(t)
+		f.addMember(keyByte, f.content)
+		f.requireFailure("none of 3 members")
+		f.saveTable(testAuthority.Public())
+		f.requireInstalled()
+	}
+}
+
+func TestFileOfAnotherNetworksDirectoryIsKept(t *testing.T) {
+	f := newFixture(t)
+	f.addMember(0, f.content)
+	f.saveTable(identity.PublicKey{1})
+	requireSuccess(t, os.WriteFile(filepath.Join(f.directory, Name), alterLastByte(f.content), 0o644))
+	f.requireFailure("belongs to another network")
 }
 
 type fullFS struct{ vfs.FS }

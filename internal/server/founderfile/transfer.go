@@ -3,6 +3,7 @@ package founderfile
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -61,10 +62,12 @@ func fetchBase(ctx context.Context, config Config) (*memberbase.Base, error) {
 	return nil, fmt.Errorf("none of %d members has supplied it; the last was %s: %w", len(sources), last.source.PublicKey, last.err)
 }
 
-// listSources returns the contacts and the listed founders, except the node itself.
+// listSources returns the contacts and the listed founders, except the node itself. Each has all of its known addresses.
 func listSources(config Config) (sources []transport.Peer) {
 	addSource := func(source transport.Peer) {
-		if source.PublicKey != config.Certificate.PublicKey {
+		if index := slices.IndexFunc(sources, func(other transport.Peer) bool { return other.PublicKey == source.PublicKey }); index >= 0 {
+			sources[index].Addresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(sources[index].Addresses, source.Addresses))))
+		} else if source.PublicKey != config.Certificate.PublicKey {
 			sources = append(sources, source)
 		}
 	}

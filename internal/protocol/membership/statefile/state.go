@@ -86,8 +86,9 @@ const (
 )
 
 var (
-	errNewerFormat = errors.New("newer format")
-	errUnreadable  = errors.New("cannot read a membership file")
+	errNewerFormat  = errors.New("newer format")
+	errOtherNetwork = errors.New("the data directory belongs to another network; restore its network file and certificate, or use a new directory")
+	errUnreadable   = errors.New("cannot read a membership file")
 )
 
 // State is the content of each state file and log entry. The votes file alone has SignedEvictions, the hand-over file AllowanceCharges, and they have nothing else.
@@ -151,13 +152,13 @@ type absentHolder struct {
 func (s *State) CheckAuthority(authority identity.PublicKey) error {
 	if s.Authority != nil {
 		if *s.Authority != authority {
-			return fmt.Errorf("its member table has authority %s, expected %s", s.Authority, authority)
+			return fmt.Errorf("%w: its member table has authority %s, expected %s", errOtherNetwork, s.Authority, authority)
 		}
 		return nil
 	}
 	for _, saved := range s.Members {
 		if err := saved.Member.Certificate.Verify(authority); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errOtherNetwork, err)
 		}
 	}
 	return nil

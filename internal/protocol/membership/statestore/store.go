@@ -127,7 +127,7 @@ type Saved struct {
 // A file that cannot be read may be intact, and is an error.
 func (s *Store) Load() (saved Saved, _ error) {
 	table, tableErr := s.TableFile.LoadState()
-	if table.Base != nil {
+	if table.Base != nil && table.CheckAuthority(s.bases.network.Authority) == nil { // The caller refuses any other table, whose base may be absent.
 		if saved.Base, tableErr = s.bases.openNamed(*table.Base); tableErr != nil {
 			table = statefile.State{}
 		}
