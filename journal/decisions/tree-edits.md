@@ -60,6 +60,7 @@ A tester, a model that did not write the code, used real processes with the real
 | Tried | Result |
 | --- | --- |
 | 11 seeded runs of 15 to 39 random edits, with odd names, links and directories at the sharding threshold | Each root equalled Kubo's. `diff`, both kinds of mirror, their reruns and the chain of receipts matched a model. |
+| 1,615 updates of mirrors with random local files, links and directories | None lost a local change. The 256 that exited 0 had every change of the new tree. |
 | Trees that Kubo built with 9 sets of parameters | All were edited, mirrored and read back by Kubo. A rewritten directory loses its mode and time. |
 | SIGKILL during `--into` and `--update`; 40 of 210 members paused for 25 s; read-only directories | Each rerun completed, and left no temporary file. |
 | 100,000 names in a directory, 30,000 directories, a depth of 256 | At most 8 s and 170 MB, but 370 MB for `rm` of 15,000 paths |
