@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -25,9 +24,10 @@ type MemberChange struct {
 	Extension             []byte
 }
 
+// computeOmittedDigest takes the signatures for the certificate, because each side has verified its own.
 func computeOmittedDigest(member *identity.Member) uint64 {
-	content := codec.Encode(&member.Certificate)
-	for _, address := range member.Addresses { // The codec would tell an empty list from nil, which not every saved table keeps.
+	content := append(append(make([]byte, 0, 512), member.Certificate.Signature[:]...), member.Certificate.RingSignature[:]...)
+	for _, address := range member.Addresses {
 		content = append(binary.BigEndian.AppendUint32(content, uint32(len(address))), address...)
 	}
 	digest := sha256.Sum256(content)

@@ -136,8 +136,9 @@ func (e *Exchanger) AcceptOffers(offered []wire.Version) []wire.Version {
 	if len(offered) == 0 {
 		return nil
 	}
-	missing := slices.DeleteFunc(offered, func(id wire.Version) bool { return e.table.FindByVersion(id) != nil || e.claims.isClaimed(id) })
-	return e.gossip.AcceptOffers(missing)
+	// Most offers repeat a recent one, which is cheaper to find than a record of the table.
+	missing, _ := e.table.SelectMissing(e.gossip.AcceptOffers(slices.DeleteFunc(offered, e.claims.isClaimed)))
+	return missing
 }
 
 // AddRequested adds the records that request asks for to reply, which already has those that supersede the pushed ones.
