@@ -9,10 +9,13 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
-var waveMemberCount = flag.Int("sim.wave-members", 50, "number of founders in TestReturnWaveStartsFewExchanges")
+var waveMemberCount = flag.Int("sim.wave-members", 0, "number of founders in TestReturnWaveStartsFewExchanges, such as 300")
 
 // While a tenth returns, nearly every neighbor has another view than a returner at some time.
 func TestReturnWaveStartsFewExchanges(t *testing.T) {
+	if *waveMemberCount == 0 {
+		t.Skip("it needs -sim.wave-members, because a network of 300 takes over a minute")
+	}
 	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		s.startRingNetwork(32, *waveMemberCount, 4*time.Minute)
@@ -43,8 +46,8 @@ func TestReturnWaveStartsFewExchanges(t *testing.T) {
 			}
 		})
 		t.Logf("after %v: %v", duration, counts)
-		if count := counts.byMethod[wire.MethodCompareMembers] / len(returners); count > 1000 {
-			t.Errorf("each returner caused %d exchanges, expected at most 1000", count)
+		if count := counts.byMethod[wire.MethodCompareMembers] / len(returners); count > 25 {
+			t.Errorf("each returner caused %d exchanges, expected at most 25", count)
 		}
 	})
 }
