@@ -42,7 +42,30 @@ A member's slot in the base would save 28 more bytes than its position, but two 
 Relayed changes from outside the neighborhood wait for a batch: at once after a quiet interval, and otherwise one per view interval, which is 8 s at 40,000. A batch verifies the latest record of each member first, and yields the processor every 16 records.
 Each relay waits for its batch, so under continuous churn a distant record takes about twice as long to arrive, by calculation. The group records above make that cheap.
 
-MASSTABLE
+`bench members`, in which a tenth of 40,000 is evicted and returns. One run each, on 2 or 3 cores of a busy machine; the first two rows have the same mapped table.
+
+| | In 120 s: CPU-s; MB sent; received | In 30 s |
+| --- | --- | --- |
+| Before, at 7232cd1e | 7.7; 27; 27 | 6.5; 42; 44 |
+| With everything above | 7.6; 14; 17 | 4.5; 11; 16 |
+| With the table's later changes | 6.8; 14; 17 | |
+| With those of further packages, and cheaper checks of offers and changes | **6.0**; 14; 17 | |
+
+The changes and the batches were measured only together. In 120 s the steps of a member are 17 s apart, so no batch saves a signature, and only the bytes fall. In 30 s about every second step is skipped.
+Signatures take 3.7 s. `curve25519-voi` verifies in 32 µs against 51, which would save 1.4 s, but [it is not maintained](full-length-churn.md).
+
+## One event among hundreds
+
+`bench events --nodes 290 --records 10000 --rounds 2 --hour 2m` on 3 cores, which cannot hold 400 nodes. The second column also has the mapped table and other packages' changes.
+
+| CPU-s; calls; of those gossip and exchanges | 216cdb68 | fab0c644 |
+| --- | --- | --- |
+| Join | 6.1; 6,800; 2,190 | 5.3; 6,700; 2,180 |
+| Eviction | 4.6; 5,900; 1,110 | 3.7; 5,050; 920 |
+| Return | 6.2; 6,900; 2,260 | 4.9; 6,700; 2,150 |
+
+**The target of 4 CPU-s and 4,000 calls is missed.** The other calls alone are 4,500, of which 2,600 are summaries and about 1,100 challenges. At this size nearly every member is a neighbor, so nothing waits for a batch.
+Leaving out the offers to members that the origin has told would save about 500 calls by calculation, and nothing in a large network, so it was not built.
 
 ## When no member has every tombstone
 
@@ -54,7 +77,8 @@ So the pass that counts still needs every member in turn. Among 40,000 with 5% p
 
 ## Beside 216cdb68
 
-Two devnets of real processes, half of each release: 98 nodes on one ring, and 48 on 32 rings. Nodes of both releases joined, were killed and evicted, and returned, also with new addresses and empty disks, under uploads and reads.
-All tables were equal within 25 s of each step, with a departure timeout of 20 s, and all 967 saved records were read back. 3 requests got 503 while 6 of 46 members were down.
+Three devnets of real processes, half of each release: 98 and 218 nodes on one ring, and 48 on 32 rings. Nodes of both releases joined, were killed and evicted, and returned, also with new addresses and empty disks, under uploads and reads.
+All tables were equal within 27 s of each step, with a departure timeout of 20 s, and all 1,778 saved records were read back. 3 requests got 503 while 6 of 46 members were down.
+Those tables are too small for a descent. So `bench members` also ran with 4,000 members under churn, once with the node and once with the other members of 216cdb68.
 
 No code of `membership` existed only for peers older than 216cdb68. The wait for unlisted members and the treatment of a missing saved counter guard against such peers or their directories, and stay.
