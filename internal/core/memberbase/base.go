@@ -48,6 +48,9 @@ const (
 	flagsOffset       = 37
 	rowSize           = 38
 
+	// publicKeyOffset is within a record, after the CBOR heads of the record, its certificate and the key.
+	publicKeyOffset = 4
+
 	countSize       = 4
 	lookupEntrySize = 12
 )
@@ -121,7 +124,7 @@ func Open(content []byte, expected Hash, owner any) (*Base, error) {
 
 func (b *Base) isWithinBounds() bool {
 	for slot := range b.Len() {
-		if start, end := b.locateRecord(slot); start > end || end > len(b.records) || int(b.getRow(slot)[stateOffset]) >= len(states) {
+		if start, end := b.locateRecord(slot); start+publicKeyOffset+len(identity.PublicKey{}) > end || end > len(b.records) || int(b.getRow(slot)[stateOffset]) >= len(states) {
 			return false
 		}
 	}
@@ -192,6 +195,14 @@ func (b *Base) locateRecord(slot int) (start, end int) {
 	return start, int(binary.LittleEndian.Uint32(b.getRow(slot)[recordEndOffset:]))
 }
 
+// GetPublicKey returns that of the record at slot.
+func (b *Base) GetPublicKey(slot int) identity.PublicKey {
+	start, _ := b.locateRecord(slot)
+	publicKey := identity.PublicKey(b.records[start+publicKeyOffset:])
+	runtime.KeepAlive(b)
+	return publicKey
+}
+
 // DecodeMember returns a new copy of the record at slot. Only a base that no Builder has written causes an error.
 func (b *Base) DecodeMember(slot int) (*identity.Member, error) {
 	defer runtime.KeepAlive(b)
@@ -236,10 +247,10 @@ func (b *Base) WalkBucket(bucket uint8) iter.Seq2[int, uint64] {
 	}
 }
 
-// WalkKeySlots yields the slots of the records with publicKey, and of any others whose keys have its first 8 bytes.
+// WalkKeySlots yields the slots of the records with publicKey.
 func (b *Base) WalkKeySlots(publicKey identity.PublicKey) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		b.byPublicKey.yieldSlots(toPublicKeyPrefix(publicKey), yield)
+		b.byPublicKey.yieldSlots(toPublicKeyPrefix(publicKey), func(slot int) bool { return b.GetPublicKey(slot) != publicKey || yield(slot) })
 		runtime.KeepAlive(b)
 	}
 }

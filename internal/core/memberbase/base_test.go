@@ -27,6 +27,8 @@ func createMembers(count, ringCount int) (members []identity.Member) {
 		}
 		members = append(members, *member)
 	}
+	members[1].Certificate.PublicKey = members[0].Certificate.PublicKey
+	members[1].Certificate.PublicKey[31]++
 	members[count/2].Certificate.RingPrefixes = placement.NewRingPrefixes(make([]uint32, 2*ringCount))
 	return members
 }
@@ -70,7 +72,7 @@ func TestBaseHasItsRecords(t *testing.T) {
 
 // A network file names its founders' base by this hash, so no release may change it.
 func TestFoundersBaseIsAFunctionOfItsRecords(t *testing.T) {
-	const expected = "e29e6ea23d086e239ffc55836159bc290704894ff5e3c1eefbc3b35bb1c843bf"
+	const expected = "d855d6e00b09ecba9134a7334bd3a67405773f10fa5c558202571f47e4436e9b"
 	founders := createMembers(600, 32)
 	rand.Shuffle(len(founders), func(a, b int) { founders[a], founders[b] = founders[b], founders[a] })
 	if actual := ComputeHash(encodeFounders(t, 32, founders)); actual.String() != expected {
@@ -136,6 +138,7 @@ func FuzzOpen(f *testing.F) {
 			ring.FindGroup(record.Key(base.GetSummary(slot).Position))
 			for other := range base.WalkVersionSlots(base.GetVersion(slot)) {
 				base.GetStoredAtUnix(other)
+				base.GetPublicKey(other)
 			}
 		}
 	})

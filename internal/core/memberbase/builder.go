@@ -22,9 +22,8 @@ type Builder struct {
 	buffer                                           []byte
 	headSize                                         int
 	byRecordVersion, byTombstoneVersion, byPublicKey []lookupEntry
-	// source is the argument of NewSuccessorBuilder, and sourceKeys has the lookup key of each of its public keys, by slot.
-	source     *Base
-	sourceKeys []uint64
+	// source is the argument of NewSuccessorBuilder.
+	source *Base
 }
 
 type lookupEntry struct {
@@ -43,11 +42,7 @@ func NewSuccessorBuilder(source *Base, addedCount int) *Builder {
 	count, b := source.Len()+addedCount, NewBuilder(source.index.GetRingCount())
 	b.holders, b.rows, b.headSize = make([]placement.Holder, 0, count), make([]byte, 0, count*rowSize), boundHeadSize(b.ringCount, count)
 	b.buffer = make([]byte, b.headSize, b.headSize+len(source.records)+addedCount*usualRecordSize)
-	b.source, b.sourceKeys = source, make([]uint64, source.Len())
-	for index := range source.byPublicKey.countEntries() {
-		b.sourceKeys[source.byPublicKey.getSlot(index)] = source.byPublicKey.getKey(index)
-	}
-	runtime.KeepAlive(source)
+	b.source = source
 	return b
 }
 
@@ -99,7 +94,7 @@ func (b *Builder) CopyMember(slot int) error {
 	defer runtime.KeepAlive(b.source)
 	start, end := b.source.locateRecord(slot)
 	holder := placement.Holder{Position: b.source.index.GetPosition(slot), Prefixes: b.source.index.GetPrefixes(slot)}
-	return b.addRow(holder, *b.source.getRow(slot), b.source.records[start:end], b.sourceKeys[slot])
+	return b.addRow(holder, *b.source.getRow(slot), b.source.records[start:end], toPublicKeyPrefix(b.source.GetPublicKey(slot)))
 }
 
 // addRow sets the end of the record in row.

@@ -165,7 +165,7 @@ func (r *disputeResolver) checkEviction(evicted, known *identity.Member) error {
 	size := localState.CountPanel(evicted.Position())
 	for _, vote := range evicted.Evictions {
 		index := slices.Index(signers, vote.Signer)
-		if index >= 0 && localState.GetMember(vote.Signer).Certificate.PublicKey.Verify(message, vote.Signature) {
+		if index >= 0 && localState.GetSignerKey(vote.Signer).Verify(message, vote.Signature) {
 			signers, voteCount = slices.Delete(signers, index, index+1), voteCount+1
 		}
 		if memberview.IsEvictionQuorum(voteCount, size) {

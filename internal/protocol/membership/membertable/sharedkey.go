@@ -14,11 +14,8 @@ import (
 // appendKeyMembers appends the records with publicKey to the empty members, in ascending order of position.
 func (t *Table) appendKeyMembers(members []*identity.Member, publicKey identity.PublicKey) []*identity.Member {
 	for slot := range t.GetBase().WalkKeySlots(publicKey) {
-		if !t.isInBase(slot) {
-			continue
-		}
-		if member := t.records.base.getMember(slot); member.Certificate.PublicKey == publicKey {
-			members = append(members, member)
+		if t.isInBase(slot) {
+			members = append(members, t.records.base.getMember(slot))
 		}
 	}
 	for _, position := range t.positionsByKey[publicKey] {

@@ -90,6 +90,18 @@ func (s Snapshot) FindSummary(position placement.Position) (_ identity.Summary, 
 	return identity.Summary{}, false
 }
 
+// FindPublicKey returns that of the record at position, or zero. It decodes nothing.
+func (s Snapshot) FindPublicKey(position placement.Position) identity.PublicKey {
+	switch found, exists := s.findRow(position); {
+	case !exists:
+		return identity.PublicKey{}
+	case found.member != nil:
+		return found.member.Certificate.PublicKey
+	default:
+		return s.base.GetPublicKey(found.slot)
+	}
+}
+
 // cursor is a boundary between the records of a Snapshot: slot of the base and addedIndex are the first ones after it.
 type cursor struct{ slot, addedIndex int }
 

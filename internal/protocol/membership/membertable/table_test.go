@@ -77,6 +77,7 @@ func compareMember(t *testing.T, table *Table, oracle *oracleTable, member *iden
 		"FindVersion":          {table.FindVersion(version) == oracle.FindVersion(version), true},
 		"HasVersion":           {table.HasVersion(version), oracle.FindVersion(version) != nil},
 		"FindVersionAt":        {table.FindVersionAt(position), computeOracleVersion(oracle.FindMember(position))},
+		"FindPublicKey":        {!isKnown || table.TakeSnapshot().FindPublicKey(position) == oracle.FindMember(position).Certificate.PublicKey, true},
 		"FindSender":           {table.FindSender(key) == oracle.FindSender(key), true},
 		"FindOtherPosition":    {table.FindOtherPosition(key, position) == oracle.FindOtherPosition(key, position), true},
 		"IsKeyRevoked":         {table.IsKeyRevoked(key), oracle.IsKeyRevoked(key)},

@@ -207,6 +207,11 @@ func (v *View) ListPossibleSigners(subject placement.Position) []placement.Posit
 	return v.findPanelPositions(subject, panelSlack)
 }
 
+// GetSignerKey returns the public key of a result of ListPossibleSigners.
+func (v *View) GetSignerKey(signer placement.Position) identity.PublicKey {
+	return v.roster.table.FindPublicKey(signer)
+}
+
 // CountPanel returns the length of ListPanel.
 func (v *View) CountPanel(subject placement.Position) int {
 	if v.ActiveCount > quorum.PanelSize {
