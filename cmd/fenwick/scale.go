@@ -66,7 +66,10 @@ func addScaleStartFlags(command *cobra.Command) hostAction {
 	var meters scale.Meters
 	addMeasurementFlags(command, &startAt, &meters)
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "longest time until the nodes are synchronized")
-	return func(ctx context.Context, host *scale.Host) error { return host.Start(ctx, startAt, *timeout, meters) }
+	spread := command.Flags().Duration("spread", 0, "time over which to space the starts (default: by the size of the network)")
+	return func(ctx context.Context, host *scale.Host) error {
+		return host.Start(ctx, startAt, *spread, *timeout, meters)
+	}
 }
 
 func addScalePreloadFlags(command *cobra.Command) hostAction {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -23,13 +22,18 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/lab/bench/population"
+	"github.com/fenwick-commons/fenwick/internal/lab/devnet"
 	"github.com/fenwick-commons/fenwick/internal/lab/emulation"
 	"github.com/fenwick-commons/fenwick/internal/platform/textfile"
 	"github.com/fenwick-commons/fenwick/internal/server/datadir"
 	"github.com/fenwick-commons/fenwick/internal/server/founderfile"
 )
 
-const memberPollInterval = 20 * time.Millisecond
+const (
+	memberPollInterval = 20 * time.Millisecond
+	// The node's ports are below the ephemeral ones, of which the population takes thousands.
+	memberPeerPort, memberGatewayPort, memberProfilerPort = 21000, 21001, 21002
+)
 
 // Members measures what a large network without records costs one active node.
 type Members struct {
@@ -62,32 +66,27 @@ func (m Members) Validate() error {
 }
 
 func (m Members) run(ctx context.Context, s *session) error {
-	host := netip.MustParseAddr("127.0.0.1")
+	loopback := devnet.DrawLoopbackAddress()
+	host := loopback
 	if m.UsesNATTraversal {
 		host = netip.MustParseAddr("3fff::1") // It is reserved for documentation, and public to libp2p.
 		if err := emulation.AddLoopbackAddress(host); err != nil {
 			return err
 		}
 	}
-	// The port stays taken until the population has chosen its own.
-	listener, err := net.Listen("tcp", netip.AddrPortFrom(host, 0).String())
-	if err != nil {
-		return err
-	}
-	nodeAddress := netip.MustParseAddrPort(listener.Addr().String())
+	nodeAddress := netip.AddrPortFrom(host, memberPeerPort)
 	s.printProgress("signing the records of %d members", m.MemberCount)
 	others, err := population.Start(population.Config{
 		Seed: s.options.Seed, RingCount: cmp.Or(s.options.RingCount, placement.DefaultRingCount),
 		ActiveCount: m.MemberCount, DepartedCount: m.DepartureCount, SnapshotCount: m.DayCount, ReturnFraction: m.ReturnFraction,
 		Hour: m.Hour, IsFounding: m.IsFounder, ListsEveryFounder: s.options.IsOtherBuild, NodeAddress: nodeAddress,
 	})
-	_ = listener.Close() // Nothing was written.
 	if err != nil {
 		return err
 	}
 	defer others.Close()
 	r := &membersRun{Members: m, session: s, others: others, directory: filepath.Join(s.directory, "node")}
-	if err := r.createNode(nodeAddress); err != nil {
+	if err := r.createNode(nodeAddress, loopback); err != nil {
 		return err
 	}
 	defer r.gateway.Close()
@@ -113,21 +112,10 @@ type membersRun struct {
 	process *exec.Cmd
 }
 
-func findFreeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	return listener.Addr().String(), listener.Close()
-}
-
-func (r *membersRun) createNode(address netip.AddrPort) error {
-	gatewayAddress, err := findFreeAddress()
-	if err == nil && len(r.session.options.ProfileNodes) > 0 {
-		r.profilerAddress, err = findFreeAddress()
-	}
-	if err != nil {
-		return err
+func (r *membersRun) createNode(address netip.AddrPort, loopback netip.Addr) (err error) {
+	gatewayAddress := netip.AddrPortFrom(loopback, memberGatewayPort).String()
+	if len(r.session.options.ProfileNodes) > 0 {
+		r.profilerAddress = netip.AddrPortFrom(loopback, memberProfilerPort).String()
 	}
 	config := datadir.Config{
 		Capacity: population.CapacityBytes, Gateway: datadir.GatewayConfig{Listen: gatewayAddress}, Debug: datadir.DebugConfig{PprofListen: r.profilerAddress},
@@ -179,7 +167,11 @@ func (r *membersRun) waitUntil(ctx context.Context, goal string, isReached func(
 	defer cancel()
 	r.session.printProgress("waiting for %s", goal)
 	for !isReached() {
-		if err := cmp.Or(sleep(ctx, memberPollInterval), CheckProcess(r.process.Process.Pid)); err != nil {
+		err := sleep(ctx, memberPollInterval)
+		if CheckProcess(r.process.Process.Pid) != nil {
+			err = devnet.Node{Name: "the node", LogFile: r.directory + ".log"}.DescribeExit()
+		}
+		if err != nil {
 			return fmt.Errorf("wait for %s: %w", goal, err)
 		}
 	}

@@ -31,10 +31,15 @@ type portRange struct {
 func chooseLocalAddresses(nodeCount int) (host string, ports portRange) {
 	ports = portRange{Next: firstLocalPort, End: firstEphemeralPort}
 	if runtime.GOOS == "linux" {
-		return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), ports
+		return DrawLoopbackAddress().String(), ports
 	}
 	ports.Next += rand.IntN(1 + max(0, ports.End-ports.Next-portsPerNode*nodeCount)/2)
 	return "127.0.0.1", ports
+}
+
+// DrawLoopbackAddress returns a random address that is loopback on Linux, and whose ports no other program is likely to have.
+func DrawLoopbackAddress() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(254)), byte(rand.IntN(256)), byte(1 + rand.IntN(254))})
 }
 
 // allocatePort takes the next port from ports. In a local cluster it skips ports on which another program listens.

@@ -14,7 +14,7 @@ import (
 )
 
 // startTimePerMember is the processor time that a node is given to load its table, for each member, before the next one starts on that core.
-const startTimePerMember = 25 * time.Microsecond
+const startTimePerMember = 5 * time.Microsecond
 
 // StartOptions say which nodes to start, and when.
 type StartOptions struct {

@@ -53,8 +53,9 @@ type run struct {
 }
 
 // Start starts the host's stopped nodes, except spares, at the Unix time startAt. It measures them until all are synchronized, and fails after timeout.
-func (h *Host) Start(ctx context.Context, startAt int64, timeout time.Duration, meters Meters) error {
-	return h.runPlan(ctx, results.CommandStart, results.Plan{StartAt: startAt, Duration: timeout, EntryCount: 1}, meters)
+// spread is that of results.Plan.
+func (h *Host) Start(ctx context.Context, startAt int64, spread, timeout time.Duration, meters Meters) error {
+	return h.runPlan(ctx, results.CommandStart, results.Plan{StartAt: startAt, Spread: spread, Duration: timeout, EntryCount: 1}, meters)
 }
 
 // Run applies this host's part of plan, and measures it. The end of ctx ends the run early, which is no error.

@@ -67,7 +67,8 @@ func buildSchedule(plan results.Plan, roster *devnet.Roster, hostIndex int, stop
 		s.Outages[index] = []outage{{-never, never, devnet.ProcessStopped}}
 	}
 	for rank, index := range stopped {
-		s.Outages[index] = []outage{{-never, s.getStartDelay(rank, len(stopped)), devnet.ProcessStopped}}
+		delay := cmp.Or(plan.Spread*time.Duration(rank)/time.Duration(len(stopped)), s.getStartDelay(rank, len(stopped)))
+		s.Outages[index] = []outage{{-never, delay, devnet.ProcessStopped}}
 	}
 	for eventIndex, event := range plan.Events {
 		if err := s.addEvent(eventIndex, event); err != nil {
@@ -193,6 +194,8 @@ func validatePlan(plan *results.Plan, roster *devnet.Roster, preload results.Pre
 	switch timeout := roster.GetDepartureTimeout(); {
 	case plan.Duration <= 0:
 		return fmt.Errorf("--duration is %v, expected a positive one", plan.Duration)
+	case plan.Spread < 0 || plan.Spread >= plan.Duration:
+		return fmt.Errorf("--spread is %v, expected less than the --timeout of %v", plan.Spread, plan.Duration)
 	case !isWithin(plan.ReadRate, 1e7) || !isWithin(plan.UploadRate, 1e7) || !isWithin(plan.MissingRate, 1e7):
 		return errors.New("a rate is negative, or above 10 million per second")
 	case plan.ReadRate > 0 && preload.RecordCount == 0:

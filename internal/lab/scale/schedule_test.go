@@ -121,3 +121,10 @@ func TestMistakenPlansAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppedNodesStartEvenlyOverTheSpread(t *testing.T) {
+	part, err := buildSchedule(results.Plan{Duration: time.Hour, Spread: 3 * time.Second}, newRoster(10, 30, 0), 0, []int{0, 10, 20}, nil)
+	if state, until := part.findState(20, 0); err != nil || state != devnet.ProcessStopped || until != 2*time.Second {
+		t.Errorf("the last node is %s until %v, with the error %v, expected a start after 2s", state, until, err)
+	}
+}

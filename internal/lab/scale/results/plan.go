@@ -37,6 +37,8 @@ type Plan struct {
 	StartAt  int64         `json:"start_at"`
 	Duration time.Duration `json:"duration"`
 	Seed     uint64        `json:"seed"`
+	// Spread, unless zero, is the time over which a host starts its stopped nodes at the beginning.
+	Spread time.Duration `json:"spread,omitempty"`
 
 	ReadRate    float64 `json:"read_rate"`
 	UploadRate  float64 `json:"upload_rate"`
