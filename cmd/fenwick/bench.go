@@ -231,7 +231,7 @@ func addBenchMembersFlags(flags *pflag.FlagSet) benchmarkBuilder {
 	flags.BoolVar(&members.IsFounder, "founder", false, "make the node and all members founders of a new network, without --departures and --days")
 	flags.DurationVar(&members.Hour, "hour", time.Hour, "the network's time scale, for its timers alone")
 	flags.IntVar(&members.ProcessorCount, "processors", 1, "the node's GOMAXPROCS")
-	flags.BoolVar(&members.UsesNATTraversal, "nat-traversal", false, "turn NAT traversal on, in a network namespace of its own; needs root")
+	flags.BoolVar(&members.UsesNATTraversal, "nat-traversal", false, "turn NAT traversal on, in a network namespace of its own; needs root, and implies --founder")
 	return func() bench.Benchmark { return members }
 }
 

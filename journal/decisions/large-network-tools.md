@@ -31,14 +31,15 @@ So a member sends each request back after 2 s, by when the table has changed as 
 
 The founder's churn included one rewrite of its table. The other node's disk was measured just after its download, before a compaction, and has 42 MB after the next snapshot.
 The event is cheaper than before although it does more, probably because distant records now arrive in batches, as they do from real relays.
+Parallel runs first failed in 8 of 12 starts, because their transports took the ephemeral ports that another run had chosen for its node. The node now has its own loopback address.
 The model leaves out the 10 minutes of silence before an eviction, in which a real node probes the silent members.
 
 ## Devnet
 
 | At 40,000 nodes on 250 hosts | Before, with ports per host | Now |
 | --- | --- | --- |
-| `devnet create` | 175 s | 35 s, with 200 spares |
-| Copied to each host | 1.4 GB | 45 MB, nearly all of it the founders |
+| `devnet create` | 175 s | 35 s, with 200 spares; 23 s once the network file named its founders by a hash |
+| Copied to each host | 1.4 GB | 45 MB, nearly all of it the founders; then 29 |
 | Manifest that each command parses | 28 MB | The host's own nodes: `devnet status` takes 23 ms |
 | A host writes its 161 nodes | | 1.0 s |
 
@@ -49,7 +50,15 @@ Deriving alone left 148 s. The guess was fsyncs and signatures, but 100 s were `
 A spare still takes 27 ms to place.
 
 Starts are spaced by time. Waiting for each node to answer would adapt better, but on short processors it stretches the start until the first nodes evict the last.
-The floor of `GOMEMLIMIT` grows by 1 KiB a member, because a limit below the live heap had a node collect garbage on 54% of a core.
+The floor of `GOMEMLIMIT` grows by 1 KiB a member, because a limit below the live heap had a node collect garbage on 54% of a core. That gives 87 MiB at 40,000.
+With the mapped table, `bench members --founder` and a network file that lists all founders:
+
+| `GOMEMLIMIT`, MiB | 48 | 64 | 87 | 100 | None |
+| --- | --- | --- | --- | --- | --- |
+| Under churn: % of a core; private MiB | 72; 54 | 0.41; 59 | 0.46; 80 | 0.49; 83 | 0.38; 75 |
+| A tenth is evicted and returns: CPU-s; private MiB | 99; 101 | 78; 77 | 7.8; 84 | 7.1; 94 | 6.3; 125 |
+
+So a limit near the budget of 60 MiB would turn the event into a collapse, and without one a machine with 100 MB for each node runs out of memory.
 
 ## The driver
 

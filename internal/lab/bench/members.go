@@ -52,6 +52,7 @@ type Members struct {
 	ProcessorCount int
 	Hour           time.Duration
 	// UsesNATTraversal gives every member a public address, so that the node's NAT code caches them all.
+	// It implies IsFounder, because the population confirms no address, without which a node cannot join.
 	UsesNATTraversal bool
 }
 
@@ -66,6 +67,7 @@ func (m Members) Validate() error {
 }
 
 func (m Members) run(ctx context.Context, s *session) error {
+	m.IsFounder = m.IsFounder || m.UsesNATTraversal
 	loopback := devnet.DrawLoopbackAddress()
 	host := loopback
 	if m.UsesNATTraversal {
