@@ -2,11 +2,14 @@ package store
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/platform/quota"
 	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
+	"github.com/fenwick-commons/fenwick/internal/storage/store/catalog"
+	"github.com/fenwick-commons/fenwick/internal/testing/memfs"
 )
 
 // resumeCopy appends the part of original that follows the end of the file name, as rsync --append does.
@@ -87,9 +90,21 @@ func TestCatalogUpdateAfterACheckpointIsNoLoss(t *testing.T) {
 		records := makeEqualRecords(1, 4, 100_000)
 		f.putEach(records)
 		f.check(f.Remove(getKeys(records[3:])).Commit())
-		f.restart() // It truncates the dead tail.
+		f.kill()
+		f.fs.SetInterceptor(func(operation memfs.Operation, name string) error {
+			if operation == memfs.OperationWrite && name == catalog.TombstoneLogName {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		f.check(f.open()) // It truncates the dead tail, and cannot log that.
+		f.fs.SetInterceptor(nil)
 		f.forceCheckpoint()
-		f.check(f.catalog.LogEntry(f.catalog.GetSegments()[0].Salt, f.catalog.GetSegments()[0].GetCataloged())) // A full disk has delayed this update.
+		recovered := f.catalog.GetSegments()[0]
+		checkpointed := recovered.GetCataloged()
+		if f.check(f.FlushCatalog()); checkpointed.IsRecovered || !recovered.GetCataloged().IsRecovered {
+			t.Errorf("the catalog has %+v after the checkpoint and %+v after the flush, expected only the latter to be recovered", checkpointed, recovered.GetCataloged())
+		}
 		f.restart()
 		f.checkLoss("update after a checkpoint", false)
 		f.checkContent(records[:3])

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"errors"
 	"syscall"
 	"testing"
@@ -8,12 +9,18 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/storage/store/segment"
 )
 
-type unreadableFile struct{}
+// unreadableFile fails each read that includes the byte at badOffset.
+type unreadableFile struct{ badOffset int64 }
 
-func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+func (f unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset <= f.badOffset && f.badOffset < offset+int64(len(buffer)) {
+		return 0, syscall.EIO
+	}
+	return copy(buffer, bytes.Repeat([]byte{1}, len(buffer))), nil
+}
 
 func TestUnreadableGapFailsTheEncoding(t *testing.T) {
-	if err := encodeLostData(unreadableFile{}, segment.ExtentSet{{Start: 0, End: 10_000}}, func([]byte) error { return nil }); !errors.Is(err, ErrUnreadableGap) {
+	if err := encodeLostData(unreadableFile{100_000}, segment.ExtentSet{{Start: 0, End: 4 << 20}}, func([]byte) error { return nil }); !errors.Is(err, ErrUnreadableGap) {
 		t.Errorf("the encoding returned %v, expected %v", err, ErrUnreadableGap)
 	}
 }
