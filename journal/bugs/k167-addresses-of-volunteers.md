@@ -8,3 +8,4 @@
 - **Cost.** `admit --gateway` from another machine needs a token to refresh the contacts of a certificate. Without one it keeps the ledger's, and warns.
 - **Limit.** Every member has the table, so anyone who is admitted learns the addresses. The network file lists the founders'.
 - **Tests.** `TestOnlyTheOperatorGetsAddresses`; `TestAnonymousVisitorGetsNoAddress` reads a real gateway's documents and all logs.
+- **Tested by a model that did not write it.** No address showed in the documents, errors and checks of a gateway with 5 of 12 members down, or in 24 prune and network logs of a mixed network of 204. Pages of 1, 7, 203, 204 and 205 members add up to the table, and a malformed value gets 400.

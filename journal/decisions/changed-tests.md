@@ -298,3 +298,21 @@ Judged by models that did not write the changes, unless stated.
 | "Newcomers hide grants without a revocation" is detected by `TestEvictionsThatHiddenGrantsAllow` | **Weaker, by its author's reading.** It survived its unchanged script at ade5a06f, with 8 of 8 seeds, for a reason that was not found. The rule is pinned, but nothing shows its effect on a network. |
 | The simulator reuses the listing of an unchanged store (8e5bbf6e) | As strict. Blocks are immutable, so every write, damage or truncation changes what it compares. |
 | P2 names the 451 of a denylist (d2622bae) | Slightly weaker as worded, although the denylist was documented already. |
+
+## The store's packages and `ReceiptTally` (ab0b3a0d, 183ee3eb, 528c2725, d5f3c533)
+
+Judged by a model that did not write the changes. It read the first and last diffs whole, and compared the conditions of the others after normalizing their names. It found no change of the store's behaviour.
+With 3 and 4 pending revocations, and 2 more members down, a gateway of this build and one of 216cdb68 agreed on the status, the number of replicas, the check and the receipt for each of 144 writes. `replicas` is now in the group's order.
+
+| Change | Verdict |
+| --- | --- |
+| `TestCatalogUpdateAfterACheckpointIsNoLoss` appended the entry itself | **Weaker; restored.** It no longer ran `FlushCatalog`. A full disk now really delays the update, and the test requires that. It fails if a checkpoint drops the tail's tombstones. |
+| `TestUnreadableGapFailsTheEncoding` read a file that fails everywhere | **Weaker; restored** to one bad offset among readable data. |
+| `TestLogIsCheckpointedAfterStampsAlone…` writes catalog entries | As strict: both kinds pass through `writeLogRecords`, whose rule sees only the size. |
+| `checkSpace` computes the log's charge from its size | Stricter: it no longer trusts the store's own figure. |
+| `FuzzParseLog` was split from `FuzzSegmentParser` | Stricter: it has an assertion. |
+| `forceCheckpoint`, `reopenWithoutHoles`, `removeGenerations`, `measureUnsortedBytes`, `TestOpenSegmentIsNotCompactedEarly`, `TestIndexPagesStayFull` | As strict. |
+| "An extended write counts a receipt twice" has three edits | As strict. The tally stops that fault too, and has its own mutation. |
+
+`TestTooFewDomainsGiveWarnings` now repeats its survey until every member has reported, with the same assertions. This is its changer's own verdict: as strict.
+Its one failure left no output, and did not recur in 40 runs at a lowered priority or in 63 starts, some staggered. With processes stopped at random for seconds, a member missed the 4 s of its report in 4 of 17 surveys, and 3 such members are critical. That is the probable cause.

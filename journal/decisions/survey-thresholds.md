@@ -39,13 +39,39 @@ A devnet of 210 processes had `hour` = 20m, 10 members always paused for 10 to 8
 
 Judging 40,000 reports takes 0.72 s instead of 0.42 s, on a busy machine. A relay that pauses after it has accepted a branch leaves nobody unsurveyed, which `TestSurveyCoversNetwork` now shows.
 
-**Not changed.** A node's own verdict is still critical while one of its cells has no quorum. That was so in 15 of 440 samples of that run.
+## A member with a new disk is no stall
+
+A model that did not write these rules tested them on 204 processes with the real `hour`, 30% of them of 216cdb68.
+It emptied 5 members of one group, and limited the other 2 to 100 kB/s. All 5 surveys were **`ok`, with 2 copies of those records**: the emptied members were "catching up", and so counted as holders of all their keys. With 2 TB that lasts for days.
+The synthetic test had missed it, because its emptied members did not say that they were catching up.
+
+A stalled member that answers now states the keys that it holds or had completed before its interruption, and only those count. The same run gives 5 of 5 `critical`.
+The field is only in a survey's report, so probes do not grow. A flag for "started empty" would have missed a restart during the refill, and a partial loss. A member of 216cdb68 states nothing, and still counts in full.
+
+## A node's own verdict
+
+It was critical while any of its cells had no quorum: in 15 of 440 samples of the first run. A volunteer can do nothing about that.
+From 100 members on, a node now reports only `neighbors_down` if all of these hold:
+
+- No more neighbours are down than p, computed for their number.
+- Every key has 3 live copies.
+- Every cell would have a quorum with the neighbours that have been down for under 1.5 departure timeouts. A timer for the whole node would not do, because some cell is nearly always affected.
+
+Failed requests that rule 5 explains are a warning at most, since one waiting client made an idle node critical.
+
+| 204 members, 32 rings, 10 always paused | Survey | Critical nodes of this build | Of 216cdb68, in the same network |
+| --- | --- | --- | --- |
+| For 7 minutes, with 2 kills and 2 joins | 50 of 50 `ok` | 0 of 1,402 samples | 13 of 598 |
+| A minute after 20 more were killed | 5 of 5 `warning` | 5 of 53 | 16 of 27 |
+| A minute after another 30 | 4 of 4 `critical` | 49 of 55 | 25 of 25 |
+
+So the loss of a tenth now shows in the survey, but on few nodes.
 
 ## K168: capacity that no share uses
 
 The survey summed all disks, and showed "21% used, full in 4 days" while 89% of the keys refused uploads: 4 of 12 members had ten times the standard capacity, but the same share.
 Now each member is full after the archive has grown by its free space over its share. The room is the growth at which the full ones leave 0.1% of the keys without a quorum, so one small disk does not limit it either. The same run shows 100% used.
-Capping each disk at the standard capacity would have missed small disks, uneven shares, and networks that state no standard. The reserve for repairs still counts as room until a member reports `full`.
+Capping each disk at the standard capacity would have missed small disks, uneven shares, and networks that state no standard. The reserve for repairs still counts as room until a member reports `full`: with disks of 30 MB, a survey showed 75% used 50 uploads of 100 kB before the first 507.
 
 ## K174: after an isolation
 

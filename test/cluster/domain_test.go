@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -53,10 +54,16 @@ func TestArchiveOutlastsTheLossOfADomain(t *testing.T) {
 func TestTooFewDomainsGiveWarnings(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithDomains(t, "7", "2")
-	status := cluster.fetchNetworkStatus()
+	var status api.NetworkStatus
+	waitUntil(t, func() error { // On a busy machine a member can miss the timeout of its report, and 3 such members are critical.
+		if status = cluster.fetchNetworkStatus(); status.UnreachableCount+status.UnsurveyedCount > 0 {
+			return errors.New(status.Summary)
+		}
+		return nil
+	})
 	if domains := status.Domains; status.Health != api.HealthWarning || len(domains.Warnings) != 2 ||
 		domains.ViolatingKeyShare < 0.999 || domains.Largest.UnwritableShare < 0.999 {
-		t.Errorf("health is %s, and domains are %+v with the largest %+v", status.Health, domains, domains.Largest)
+		t.Errorf("health is %s: %s Domains are %+v with the largest %+v", status.Health, status.Summary, domains, domains.Largest)
 	}
 	admit := []string{"admit", "--authority-dir", cluster.GetAuthorityDirectory(), identity.GenerateKey().Public().String()}
 	for expected, arguments := range map[string][]string{

@@ -55,6 +55,10 @@ type ReportExtension struct {
 	// UnattributedCellCount is the part of Report.BlockedCellCount that names no member, and UnattributedReason the most frequent cause there.
 	UnattributedCellCount int
 	UnattributedReason    string
+	// HasStored reports that Stored is set, as it is in a survey's report of a member that is catching up or has no lease, except from 216cdb68.
+	// Stored is Report.Held with the keys that the member had completed before its interruption.
+	HasStored bool
+	Stored    []byte
 }
 
 // DecodeExtension returns the zero value if Extension is empty or malformed.

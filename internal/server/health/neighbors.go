@@ -36,6 +36,8 @@ type neighbor struct {
 	position     placement.Position
 	probedRound  int
 	failureCount int
+	// downRound is the round in which failureCount last reached downFailureCount.
+	downRound int
 	// isSearched reports that the latest probe was a follow-up without any sign of a failure of this neighbor.
 	isSearched bool
 	// hasReport is false until the neighbor has sent the fields below. It is assumed to hold its cells until then.
@@ -84,6 +86,8 @@ type trackedCell struct {
 type Tracker struct {
 	// IsCatchingUp suspends the follow-ups of a node with many neighbors. When a whole network starts, most neighbors fail at first, and the follow-ups would delay the catch-up.
 	IsCatchingUp bool
+	// StallRoundCount is the result of CountStallRounds.
+	StallRoundCount int
 
 	self      neighbor
 	round     int
@@ -249,6 +253,9 @@ func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, rep
 	} else if member.isSearched {
 		t.spentCount = max(t.spentCount-failureRefundCount, 0)
 	}
+	if member.isNewlyDown() {
+		member.downRound = t.round
+	}
 	if report != nil {
 		held := UnpackSpans(report.Held)
 		if member.unchangedCount++; !member.hasReport || !slices.Equal(held, member.held) {
@@ -285,6 +292,8 @@ type Coverage struct {
 	Down []placement.Position
 	// IsIsolated reports that neighbors are down, and that all of them or isolationSampleCount have failed since the last round with an answer.
 	IsIsolated bool
+	// SharesAfterStalls is nil unless the neighbors that are down are an ordinary stall. It is LiveCopyShares as it will be once they answer.
+	SharesAfterStalls *api.CopyShares
 }
 
 // ComputeCoverage describes the cells of a node that has the records of held.
@@ -329,6 +338,33 @@ func (t *Tracker) ComputeCoverage(held Spans) Coverage {
 		for index := range coverage.LiveCopyShares {
 			coverage.LiveCopyShares[index] /= totalShare
 		}
+		coverage.SharesAfterStalls = t.predictSharesAfterStalls(&coverage, held, totalShare)
 	}
 	return coverage
+}
+
+// predictSharesAfterStalls returns Coverage.SharesAfterStalls for cells with totalShare of all keys. A stall is ordinary if no more neighbors are down
+// than pauses explain, each key has minSafeCopyCount live copies, and each cell has a write quorum with those that have been down for under StallRoundCount.
+func (t *Tracker) predictSharesAfterStalls(coverage *Coverage, held Spans, totalShare float64) *api.CopyShares {
+	downShare := float64(len(coverage.Down)) / float64(len(t.order))
+	if t.StallRoundCount == 0 || len(coverage.Down) == 0 || downShare > computeMaxStallShare(len(t.order)) || coverage.LiveCopyShares.SumBelow(minSafeCopyCount) > 0 {
+		return nil
+	}
+	var shares api.CopyShares
+	for _, cell := range t.cells {
+		cell.others = slices.Clone(cell.others)
+		for index, member := range cell.others {
+			if member.failureCount >= downFailureCount && t.round-member.downRound < t.StallRoundCount {
+				returned := *member
+				returned.failureCount, cell.others[index] = 0, &returned
+			}
+		}
+		if _, isWritable := t.findWriteRefusals(cell); !isWritable {
+			return nil
+		}
+		for copyCount, share := range cell.countLiveCopies(held) {
+			shares[copyCount] += share / totalShare
+		}
+	}
+	return &shares
 }

@@ -26,7 +26,7 @@ type survey struct {
 	stalledCount, refusingCount int
 	// hasStalledGroup reports that all members of some close group are stalled.
 	hasStalledGroup bool
-	// storedShares counts the stalled members as holders of all their keys.
+	// storedShares counts the stalled members as holders of the keys that they state, or else of all of theirs.
 	storedShares api.CopyShares
 	// refusedShare is the fraction of all keys that would be unwritable even if the stalled members answered.
 	refusedShare float64
@@ -76,6 +76,8 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 		held := UnpackSpans(report.Held)
 		if holdings = append(holdings, held); !isStalled(report) {
 			storedHoldings[index] = held
+		} else if extension.HasStored { // A member with a new disk catches up for days.
+			storedHoldings[index] = UnpackSpans(extension.Stored)
 		}
 		if refusesWrites(report) {
 			if refusals = append(refusals, responsibility); report.Health != "" {
@@ -111,18 +113,15 @@ func EvaluateNetwork(ring *placement.Ring, members []*identity.Member, reports [
 
 // judgeRequests adds the failed requests to the summary of status, and raises its verdict for those that ordinary stalls do not explain.
 func judgeRequests(status *api.NetworkStatus, observed *survey) {
-	var failures, unexplainedFailures problemList
+	var failures problemList
 	failures.addRequestFailures(status.RecentRequests)
 	for _, problem := range failures {
 		status.Summary += " " + problem.Summary
 	}
-	requests := status.RecentRequests
-	if toleratedShare := computeToleratedStallShare(status.MemberCount); toleratedShare > 0 && observed.stalledCount > 0 {
-		unwritableShare := computeQuorumLossChance(quorum.GroupSize, toleratedShare)
-		requests.Uploads, requests.Reads = excludeStallFailures(requests.Uploads, unwritableShare), excludeStallFailures(requests.Reads, unwritableShare)
+	if observed.stalledCount > 0 {
+		failures = listUnexplainedFailures(status.RecentRequests, status.MemberCount)
 	}
-	unexplainedFailures.addRequestFailures(requests)
-	for _, problem := range unexplainedFailures {
+	for _, problem := range failures {
 		if problem.Health.GetSeverity() > status.Health.GetSeverity() {
 			status.Health = problem.Health
 		}

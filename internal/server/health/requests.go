@@ -153,6 +153,20 @@ func (l *problemList) addRequestFailures(requests api.RecentRequests) {
 	l.addOutcomes(CodeReadsFailing, "reads", requests.Reads)
 }
 
+// addOwnRequestFailures is addRequestFailures for one node. In a large network, a client that retries a stalled record causes only a warning.
+func (l *problemList) addOwnRequestFailures(o Observation) {
+	var failures problemList
+	failures.addRequestFailures(o.Status.RecentRequests)
+	unexplained := listUnexplainedFailures(o.Status.RecentRequests, o.Status.ActiveMemberCount)
+	for _, problem := range failures {
+		isCritical := slices.ContainsFunc(unexplained, func(other api.Problem) bool { return other.Code == problem.Code && other.Health == api.HealthCritical })
+		if problem.Health == api.HealthCritical && !isCritical {
+			problem.Health = api.HealthWarning
+		}
+		*l = append(*l, problem)
+	}
+}
+
 func (l *problemList) addOutcomes(code api.ProblemCode, kind string, outcomes api.RequestOutcomes) {
 	if outcomes.FailureCount == 0 {
 		return

@@ -3,9 +3,12 @@ package health
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 )
 
@@ -31,12 +34,35 @@ func isStalled(report *wire.Report) bool {
 	return report == nil || report.Health == "" || slices.Contains(report.Problems, CodeCatchingUp) || slices.Contains(report.Problems, CodeNoLease)
 }
 
+// AddStoredKeys states in report, if its member is stalled, that the member's disk has the records of stored.
+func AddStoredKeys(report *wire.Report, stored record.RangeSet) {
+	if isStalled(report) {
+		extension := report.DecodeExtension()
+		extension.HasStored, extension.Stored = true, NewSpans(stored).Pack()
+		report.Extension = codec.Encode(&extension)
+	}
+}
+
 // computeToleratedStallShare returns the largest fraction of memberCount members that ordinary pauses and churn stall at once.
 func computeToleratedStallShare(memberCount int) float64 {
 	if memberCount < minLargeMemberCount {
 		return 0
 	}
-	return ordinaryStallShare + stallDeviationCount*math.Sqrt(ordinaryStallShare*(1-ordinaryStallShare)/float64(memberCount))
+	return computeMaxStallShare(memberCount)
+}
+
+// computeMaxStallShare is computeToleratedStallShare for sampleCount members of a large network.
+func computeMaxStallShare(sampleCount int) float64 {
+	return ordinaryStallShare + stallDeviationCount*math.Sqrt(ordinaryStallShare*(1-ordinaryStallShare)/float64(sampleCount))
+}
+
+// CountStallRounds returns for how many rounds of roundInterval a neighbor may be down in an ordinary stall, among memberCount members.
+// That is as long as clients retry, by when it should have been evicted.
+func CountStallRounds(memberCount int, departureTimeout, roundInterval time.Duration) int {
+	if memberCount < minLargeMemberCount {
+		return 0
+	}
+	return int(departureTimeout * 3 / 2 / roundInterval)
 }
 
 // computeQuorumLossChance returns the chance that fewer than a write quorum of holderCount remain, if each is absent with absenceChance.
@@ -62,4 +88,14 @@ func excludeStallFailures(outcomes api.RequestOutcomes, unwritableShare float64)
 	explainedCount := waitingClientFailureCount + int64(retryFactor*unwritableShare*float64(outcomes.SuccessCount))
 	outcomes.FailureCount = max(outcomes.FailureCount-explainedCount, 0)
 	return outcomes
+}
+
+// listUnexplainedFailures returns the problems of requests that remain without the ordinary stalls of memberCount members.
+func listUnexplainedFailures(requests api.RecentRequests, memberCount int) (problems problemList) {
+	if toleratedShare := computeToleratedStallShare(memberCount); toleratedShare > 0 {
+		unwritableShare := computeQuorumLossChance(quorum.GroupSize, toleratedShare)
+		requests.Uploads, requests.Reads = excludeStallFailures(requests.Uploads, unwritableShare), excludeStallFailures(requests.Reads, unwritableShare)
+	}
+	problems.addRequestFailures(requests)
+	return problems
 }

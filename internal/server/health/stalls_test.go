@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -109,6 +111,10 @@ func (n *syntheticNetwork) changeGroup(count int, change func(*wire.Report)) fun
 func TestVerdictOfLargeNetwork(t *testing.T) {
 	silence := func(report *wire.Report) { *report = wire.Report{Position: report.Position} }
 	emptyDisk := func(report *wire.Report) { report.Held = nil }
+	refillDisk := func(report *wire.Report) {
+		report.Held, report.Problems = nil, []api.ProblemCode{CodeCatchingUp}
+		AddStoredKeys(report, nil)
+	}
 	setProblem := func(code api.ProblemCode) func(*wire.Report) {
 		return func(report *wire.Report) { report.Health, report.Problems = api.HealthWarning, []api.ProblemCode{code} }
 	}
@@ -148,6 +154,7 @@ func TestVerdictOfLargeNetwork(t *testing.T) {
 				{"another quarter is silent", n.changeShare(0.25, silence), 2, 0},
 				{"a whole group is silent", n.changeGroup(7, silence), 1, 0},
 				{"5 of a group have lost their records", n.changeGroup(5, emptyDisk), 2, 0},
+				{"5 of a group are refilling their disks", n.changeGroup(5, refillDisk), 2, 0},
 				{"5% have lost their records", n.changeShare(0.05, emptyDisk), 2, 0},
 				{"a tenth is full", n.changeShare(0.1, setProblem(CodeFull)), 2, 0},
 				{"5% have damaged records", n.changeShare(0.05, setProblem(CodeDamagedRecords)), 1, 0},
@@ -172,5 +179,60 @@ func TestNeighborsProblemsAreNotAMembersOwn(t *testing.T) {
 	problems := []api.Problem{{Code: CodeNoQuorum, Health: api.HealthCritical}, {Code: CodeFull, Health: api.HealthWarning}, {Code: CodeJoining, Health: api.HealthOK}}
 	if withFull, withoutFull := SelectOwnHealth(problems), SelectOwnHealth(slices.Delete(problems, 1, 2)); withFull != api.HealthWarning || withoutFull != api.HealthOK {
 		t.Errorf("the own health is %s when full and otherwise %s, expected warning and ok", withFull, withoutFull)
+	}
+}
+
+func TestOrdinaryStallsDoNotMakeANodeCritical(t *testing.T) {
+	const departureTimeout, roundInterval = 10 * time.Minute, 5 * time.Second
+	n := newSyntheticNetwork(1000, 32)
+	group := n.ring.FindGroup(record.Key{0x55})
+	self, keys := group[0], n.ring.FindResponsibility(group[0])
+	for _, testCase := range []struct {
+		name                                      string
+		memberCount, silentCount, fullCount, step int
+		duration                                  time.Duration
+		expected                                  api.Health
+	}{
+		{"3 of a group are silent", 1000, 3, 0, 0, 14 * time.Minute, api.HealthOK},
+		{"2 are silent and 1 is full", 1000, 2, 1, 0, time.Minute, api.HealthOK},
+		{"3 are never evicted", 1000, 3, 0, 0, 16 * time.Minute, api.HealthCritical},
+		{"3 are silent in a small network", 99, 3, 0, 0, time.Minute, api.HealthCritical},
+		{"5 are silent", 1000, 5, 0, 0, time.Minute, api.HealthCritical},
+		{"1 is silent and 3 are full", 1000, 1, 3, 0, time.Minute, api.HealthCritical},
+		{"every seventh neighbor is silent", 1000, 0, 0, 7, time.Minute, api.HealthCritical},
+	} {
+		tracker := Tracker{StallRoundCount: CountStallRounds(testCase.memberCount, departureTimeout, roundInterval)}
+		tracker.SetCells(self, slices.Collect(n.ring.SplitCells(keys)), n.random.IntN)
+		for range testCase.duration / roundInterval {
+			tracker.round++
+			for index, member := range tracker.order {
+				member.probedRound = tracker.round
+				if rank := slices.Index(group[1:], member.position); rank >= 0 && rank < testCase.silentCount || rank < 0 && testCase.step > 0 && index%testCase.step == 0 {
+					tracker.RecordProbe(member.position, false, nil)
+				} else if rank >= 0 && rank < testCase.silentCount+testCase.fullCount {
+					tracker.RecordProbe(member.position, true, &wire.Report{Held: Spans{{0, pointCount}}.Pack(), Problems: []api.ProblemCode{CodeFull}})
+				}
+			}
+		}
+		coverage := tracker.ComputeCoverage(NewSpans(keys))
+		observed := Observation{HasLease: true, UnwritableShare: coverage.UnwritableShare, SharesAfterStalls: coverage.SharesAfterStalls}
+		observed.Status = api.Status{Voting: true, Assessment: api.Assessment{LiveCopyShares: coverage.LiveCopyShares, NeighborCount: coverage.NeighborCount, UnreachableNeighbors: coverage.Down}}
+		if actual, problems := Evaluate(observed); actual != testCase.expected || coverage.UnwritableShare == 0 || !strings.Contains(problems[0].Summary, "Uploads") {
+			t.Errorf("%s: the verdict is %s with %+v, expected %s and a sentence on uploads", testCase.name, actual, problems, testCase.expected)
+		}
+	}
+}
+
+func TestOneWaitingClientDoesNotMakeANodeCritical(t *testing.T) {
+	for _, testCase := range []struct {
+		memberCount  int
+		failureCount int64
+		expected     api.Health
+	}{{1000, 20, api.HealthWarning}, {1000, 100, api.HealthCritical}, {99, 20, api.HealthCritical}} {
+		observed := Observation{HasLease: true, Status: api.Status{Voting: true, ActiveMemberCount: testCase.memberCount}}
+		observed.Status.RecentRequests.Uploads.FailureCount = testCase.failureCount
+		if actual, _ := Evaluate(observed); actual != testCase.expected {
+			t.Errorf("%+v: the verdict is %s", testCase, actual)
+		}
 	}
 }

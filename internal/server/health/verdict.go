@@ -81,8 +81,9 @@ type Observation struct {
 	IsIsolated bool
 	// UnwritableShare is the fraction of the node's keys whose group has less than a write quorum of members that accept writes.
 	UnwritableShare float64
-	// WriteBlockers is as in Coverage.
-	WriteBlockers []api.BlockingMember
+	// WriteBlockers and SharesAfterStalls are as in Coverage.
+	WriteBlockers     []api.BlockingMember
+	SharesAfterStalls *api.CopyShares
 	// FewCopiesDuration is for how long HasFewCopies has been true.
 	FewCopiesDuration time.Duration
 	// IsFull reports that the node refuses uploads for lack of space.
@@ -151,7 +152,7 @@ func Evaluate(o Observation) (api.Health, []api.Problem) {
 		problems.add(CodeNoAddress, api.HealthOK, "This node starts its copy once other nodes can connect to it.", noAction)
 	}
 	problems.addCopies(o)
-	problems.addRequestFailures(o.Status.RecentRequests)
+	problems.addOwnRequestFailures(o)
 	problems.addStorage(o)
 	if len(problems) == 0 {
 		return api.HealthOK, problems
@@ -226,16 +227,22 @@ func (l *problemList) addCopies(o Observation) {
 	if downCount > 0 {
 		cause = fmt.Sprintf("This node cannot reach %d of the %d nodes that share records with it. ", downCount, o.Status.NeighborCount)
 	}
+	isStallOrdinary := o.SharesAfterStalls != nil
 	switch lowShare := shares.SumBelow(quorum.Write); {
 	case o.IsIsolated:
+	case isStallOrdinary && HasFewCopies(shares) && !HasFewCopies(*o.SharesAfterStalls), isStallOrdinary && o.UnwritableShare > 0 && !HasFewCopies(shares):
+		if cause += "That is ordinary in a network of this size."; o.UnwritableShare > 0 {
+			cause += fmt.Sprintf(" Uploads of %s of its keys wait until those return or are replaced.", FormatShare(o.UnwritableShare))
+		}
+		l.add(CodeNeighborsDown, api.HealthOK, cause, noAction)
 	case o.UnwritableShare > 0 && mayBeCutOff(downCount, o.Status.NeighborCount):
 		l.add(CodeNoQuorum, api.HealthCritical, fmt.Sprintf("%sUploads through it fail for %s of its keys.", cause, FormatShare(o.UnwritableShare)),
 			"Check its internet connection and firewall. If those work, keep it running and tell the network's authority.")
-	case o.UnwritableShare > 0 && lowShare == 0:
+	case o.UnwritableShare > 0 && !isStallOrdinary && lowShare == 0:
 		l.add(CodeNoQuorum, api.HealthCritical,
 			fmt.Sprintf("%sUploads fail for %s of its keys, but saved records have enough copies.%s", cause, FormatShare(o.UnwritableShare), formatResponsibleMembers(o.WriteBlockers)),
 			"If this lasts for over 15 minutes, tell the network's authority that the network needs more space.")
-	case o.UnwritableShare > 0:
+	case o.UnwritableShare > 0 && !isStallOrdinary:
 		l.add(CodeNoQuorum, api.HealthCritical,
 			fmt.Sprintf("%sUploads fail for %s of its keys, and %s have fewer than %d live copies.%s",
 				cause, FormatShare(o.UnwritableShare), FormatShare(lowShare), quorum.Write, formatResponsibleMembers(o.WriteBlockers)),

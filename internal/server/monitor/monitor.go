@@ -51,6 +51,8 @@ type Snapshot struct {
 	Held record.RangeSet
 	// PreviouslyHeld is the keys whose records a node without a lease had before its interruption. They count only in its own status.
 	PreviouslyHeld record.RangeSet
+	// Interrupted is the keys that the node had completed before an interruption, and has yet to compare again.
+	Interrupted record.RangeSet
 	// Pending is the keys that the node is comparing or fetching, or is about to. A deferred repair is not pending.
 	Pending record.RangeSet
 }
@@ -186,7 +188,7 @@ func (s *Service) assessNode() Snapshot {
 	status.Health, status.Problems = health.Evaluate(health.Observation{
 		Status: *status, HasLease: snapshot.HasLease, UnleasedDuration: now.Sub(s.leasedAt), UnsupportedDuration: now.Sub(s.supportedAt),
 		HasReachedPeer: s.Client.HasReachedPeer(), LacksAddress: snapshot.LacksAddress, NotaryStopCause: snapshot.NotaryStopCause, WriteBlockers: coverage.WriteBlockers,
-		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt),
+		IsIsolated: coverage.IsIsolated, UnwritableShare: coverage.UnwritableShare, FewCopiesDuration: now.Sub(s.replicatedAt), SharesAfterStalls: coverage.SharesAfterStalls,
 		IsFull:               now < s.fullUntil || s.Account.GetAvailableBytes(quota.PriorityClient) < min(record.MaxSize, status.CapacityBytes/100),
 		HasRecentReplacement: s.Runtime.WallTime().Sub(status.LastReplacedAt) < s.Network.Scale(replacementNoticeLifetime),
 		LacksNotary:          snapshot.LacksNotary, IsSurplusOverdue: isSurplusOverdue, MissingDeletionCount: s.GetMissingDeletionCount(),

@@ -62,6 +62,7 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 	s.mutex.Lock()
 	s.tracker.SetOwnProblems(listProblemCodes(snapshot.Status.Problems))
 	s.tracker.IsCatchingUp = snapshot.IsCatchingUp
+	s.tracker.StallRoundCount = health.CountStallRounds(view.ActiveCount, s.Network.DepartureTimeout(), probeInterval)
 	followUpLimit := s.Client.Retries.CountOptionalCalls(s.Runtime.Now())
 	positions := s.tracker.StartRound(held, followUpLimit, func(position placement.Position) health.Contact {
 		return s.getContact(view.GetMember(position))
@@ -119,6 +120,7 @@ func (s *Service) getContact(member *identity.Member) health.Contact {
 func (s *Service) HandleGetReport() transport.Message {
 	snapshot := s.assessNode()
 	report, requests := s.buildReport(&snapshot), &snapshot.Status.RecentRequests
+	health.AddStoredKeys(report, snapshot.Held.Add(snapshot.Interrupted...))
 	if requests.Uploads.SuccessCount+requests.Uploads.FailureCount+requests.Reads.SuccessCount+requests.Reads.FailureCount > 0 {
 		report.RecentRequests = requests
 	}
@@ -164,7 +166,7 @@ func (s *Service) buildReport(snapshot *Snapshot) *wire.Report {
 	report.UploadedBytes = status.UploadedBytes
 	extension := *cmp.Or(s.reportExtension.Load(), &wire.ReportExtension{})
 	extension.UnattributedCellCount, extension.UnattributedReason = health.SummarizeUnattributedCells(status.BlockedCells)
-	if extension != (wire.ReportExtension{}) {
+	if extension.FilesystemID != 0 || extension.UnattributedCellCount > 0 {
 		report.Extension = codec.Encode(&extension)
 	}
 	_, report.HeldBytes = s.countRecords(snapshot.Held)

@@ -76,6 +76,7 @@ func (n *Node) takeSnapshot() monitor.Snapshot {
 	}
 	unverified := n.store.ListUnverifiedKeys()
 	snapshot.Held, snapshot.PreviouslyHeld = snapshot.Held.Subtract(unverified), snapshot.PreviouslyHeld.Subtract(unverified)
+	snapshot.Interrupted = localState.Ledger.ListInterruptedCompleteKeys().Subtract(n.replication.Comparisons.ListShortKeys()).Subtract(unverified)
 	snapshot.Pending = localState.Retained.Subtract(localState.Responsibility).Add(localState.Ledger.ListDueKeys(n.runtime.Now())...).Subtract(compared)
 	return snapshot
 }

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/server/health"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
 
@@ -63,4 +66,26 @@ func TestIntactStoresAreCopiesWithoutTheirMemberTables(t *testing.T) {
 		f.callInProcess(f.getFarthest(), func() { status = f.getFarthest().run.node.SurveyNetwork() })
 		f.require(status.LiveCopyShares.SumBelow(writeQuorum) == 0, "the live copy shares are %v, expected at least 5 for every key", status.LiveCopyShares)
 	})
+}
+
+func TestSurveyTellsNewDisksFromInterruptions(t *testing.T) {
+	t.Parallel()
+	for name, isWiped := range map[string]bool{"intact disk": false, "empty disk": true} {
+		runGuardTest(t, name, guardMemberCount, func(f *guardFixture) {
+			restarted := f.nearest[0]
+			expectedShare := health.NewSpans(restarted.run.node.GetStatus().Responsibility).GetShare()
+			f.dropRequests(wire.MethodSummarize, func(sender, _ *member) bool { return sender == restarted })
+			if isWiped {
+				f.wipeDisk(restarted)
+				expectedShare = 0
+			}
+			f.restartAndSettle(restarted)
+			var report wire.Report
+			err := codec.Decode(f.callHandler(f.getFarthest(), restarted, wire.MethodGetReport.NewRequest()).Header, &report)
+			f.require(err == nil && slices.Contains(report.Problems, health.CodeCatchingUp), "%v reports %v with the error %v, expected a catch-up", restarted, report.Problems, err)
+			extension := report.DecodeExtension()
+			share := health.UnpackSpans(extension.Stored).GetShare()
+			f.require(extension.HasStored && share == expectedShare, "HasStored is %t, with %v of all keys, expected true and %v", extension.HasStored, share, expectedShare)
+		})
+	}
 }
