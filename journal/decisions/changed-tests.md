@@ -315,4 +315,4 @@ With 3 and 4 pending revocations, and 2 more members down, a gateway of this bui
 | "An extended write counts a receipt twice" has three edits | As strict. The tally stops that fault too, and has its own mutation. |
 
 `TestTooFewDomainsGiveWarnings` now repeats its survey until every member has reported, with the same assertions. This is its changer's own verdict: as strict.
-Its one failure left no output, and did not recur in 40 runs at a lowered priority or in 63 starts, some staggered. With processes stopped at random for seconds, a member missed the 4 s of its report in 4 of 17 surveys, and 3 such members are critical. That is the probable cause.
+Its one failure left no output, and did not recur in 40 runs at a lowered priority or in 63 starts, some staggered. With processes stopped at random for seconds, 1 or 2 members missed the 4 s of their reports in 5 of 22 surveys, and 3 such members are critical. That is the probable cause.

@@ -66,6 +66,7 @@ Failed requests that rule 5 explains are a warning at most, since one waiting cl
 | A minute after another 30 | 4 of 4 `critical` | 49 of 55 | 25 of 25 |
 
 So the loss of a tenth now shows in the survey, but on few nodes.
+On one ring of 202 members, with 5 paused and 5 killed and restarted in each of 14 rounds, 42 of 42 surveys and 1,000 of 1,000 samples were `ok`. Five members of a group that crashed with intact disks, beside 2 paused ones, gave a warning.
 
 ## K168: capacity that no share uses
 
