@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
@@ -73,16 +74,26 @@ func (n *Node) collectStatus() api.Status {
 // describePendingKeys returns why a voting node is not synchronized, or "" if it is.
 func (n *Node) describePendingKeys(localState *membership.LocalState) string {
 	switch due := localState.Ledger.ListDueKeys(n.runtime.Now()); {
-	case len(localState.Unconfirmed) > 0:
-		return fmt.Sprintf("more than %d earlier members have not confirmed the take-over of %d key ranges", quorum.MaxMissing, len(localState.Unconfirmed))
 	case !localState.IsConfirmed():
-		return "too few members have confirmed the node's activation"
+		return describeMissingConfirmations(localState)
 	case len(due) > 0:
 		return fmt.Sprintf("%d key ranges await a comparison with their groups", len(due))
 	case n.checkpoints.IsRestoring():
 		return "the node has yet to save its first range checkpoints"
 	}
 	return ""
+}
+
+// describeMissingConfirmations names both kinds, because either can be the one that lasts.
+func describeMissingConfirmations(localState *membership.LocalState) string {
+	var reasons []string
+	if localState.IsActivationUnconfirmed {
+		reasons = append(reasons, "too few members have confirmed the node's activation")
+	}
+	if rangeCount := len(localState.Unconfirmed); rangeCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("more than %d earlier members have not confirmed the take-over of %d key ranges", quorum.MaxMissing, rangeCount))
+	}
+	return strings.Join(reasons, ", and ")
 }
 
 func (n *Node) findNotVotingReason(localState *membership.LocalState) string {

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/testing/simnet"
 )
@@ -105,6 +107,16 @@ func TestSpareCopyOfAFartherSuccessorIsTheSixth(t *testing.T) {
 				packet.Delay += 100 * time.Millisecond
 			}
 		})
+		// Until its eviction, the second member answers only the nearer successor's polls. After a silence of a departure timeout, that would copy the cell.
+		f.impair(second)
+		f.round.filters = append(f.round.filters, &packetFilter{func(packet *simnet.Packet) {
+			ends := []*member{f.membersByKey[packet.From], f.membersByKey[packet.To]}
+			isPoll := getMethod(packet) == wire.MethodSummarize && slices.Contains(ends, nearer)
+			packet.IsDropped = slices.Contains(ends, second) && !isPoll
+		}})
+		f.require(f.waitUntil(2*f.networkFile.DepartureTimeout(), 10*time.Millisecond, func() bool {
+			return f.getKnownState(nearer, second) == identity.StateDeparted
+		}), "%v has not been evicted", second)
 		f.evictMember(second)
 		f.requireDeferral(farther, false)
 		f.requireDeferral(nearer, true)
