@@ -73,4 +73,9 @@ func TestScaleDrivesHostsThatDeriveTheirNodesAndFindsALostRecord(t *testing.T) {
 	if report, _, err := executeCommand(t, "scale", "report", "--dir", template, output); err == nil || !strings.Contains(report, "1 of 2") || !strings.Contains(report, "lack a replica") {
 		t.Errorf("got the error %v, expected a void run with a missing replica:\n%s", err, report)
 	}
+
+	// No command of the driver runs while this node exits.
+	runCommand(t, "devnet", "kill", "--dir", filepath.Join(directory, hosts[1]), "node-1")
+	requireFailure(t, "node-1 has exited by itself", listArguments(hosts[1], "audit", "--timeout", "1s")...)
+	requireFailure(t, "the run is void", listArguments(hosts[1], "start", "--start-at", fmt.Sprint(time.Now().Unix()))...)
 }

@@ -29,7 +29,8 @@ func (h *Host) Audit(ctx context.Context, timeout time.Duration) error {
 	network, networkErr := datadir.ReadNetwork(h.cluster.GetNetworkPath())
 	nodes, nodesErr := h.cluster.ListNodes()
 	saved, savedErr := readKeyFiles(h.getPath(savedDirectory))
-	if err := errors.Join(networkErr, nodesErr, savedErr); err != nil {
+	records, recordsErr := h.readProcesses()
+	if err := errors.Join(networkErr, nodesErr, savedErr, recordsErr); err != nil {
 		return err
 	}
 	return h.runCommand(results.CommandAudit, func(outcome *results.Outcome) error {
@@ -57,7 +58,7 @@ func (h *Host) Audit(ctx context.Context, timeout time.Duration) error {
 			report, logErr = prunelog.Verify(ctx, paths, prunelog.VerifyOptions{Network: network})
 			outcome.Counts[results.DeletionCount] = report.DeletionCount
 		}
-		return errors.Join(logErr, copiesErr, settleErr)
+		return errors.Join(logErr, copiesErr, checkProcesses(records, nodes), settleErr)
 	})
 }
 

@@ -6,6 +6,7 @@
 //	pid             the process ID of the running command
 //	preload.json    the preloaded records
 //	START.json      the schedule of the run with that start time, from which a restarted process continues
+//	processes.json  the nodes that the last run has left running
 //	saved/          the keys of the uploads that this host has had acknowledged
 //	held/NAME/      the keys that node NAME has listed before each run
 package scale

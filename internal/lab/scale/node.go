@@ -62,7 +62,7 @@ type trackedNode struct {
 	awaitsLease          bool
 	isPolling            bool
 	cpuSeconds           float64
-	// logOffset is the part of the log that has been searched. isReturnExpected is true if the run has restarted the node since its last return.
+	// logOffset is the part of the log that has been searched. isReturnExpected is true from a restart until the node has returned, or is active with a lease.
 	logOffset        int64
 	isReturnExpected bool
 }
@@ -127,17 +127,22 @@ func (n *trackedNode) notePause(isPaused bool) {
 	}
 }
 
-// countEvictions searches the new lines of the log for returns that no restart explains. It requires mutex.
-func (n *trackedNode) countEvictions() {
-	file, err := os.Open(n.LogFile)
+// countReturns returns the number of returns in the complete lines of the log at path from offset on, and the end of those lines.
+func countReturns(path string, offset int64) (count int, endOffset int64) {
+	file, err := os.Open(path)
 	if err != nil {
-		return
+		return 0, offset
 	}
 	defer file.Close()
-	content, _ := io.ReadAll(io.NewSectionReader(file, n.logOffset, 16<<20)) // The next call repeats a failed read.
+	content, _ := io.ReadAll(io.NewSectionReader(file, offset, 16<<20)) // The next call repeats a failed read.
 	content = content[:bytes.LastIndexByte(content, '\n')+1]
-	n.logOffset += int64(len(content))
-	count := bytes.Count(content, []byte(bench.ReturnLogMessage))
+	return bytes.Count(content, []byte(bench.ReturnLogMessage)), offset + int64(len(content))
+}
+
+// countEvictions searches the new lines of the log for returns that no restart explains. It requires mutex.
+func (n *trackedNode) countEvictions() {
+	var count int
+	count, n.logOffset = countReturns(n.LogFile, n.logOffset)
 	if count > 0 && n.isReturnExpected {
 		count, n.isReturnExpected = count-1, false
 		n.recorder.addCount(results.ReturnCount, 1)
@@ -162,19 +167,28 @@ func (n *trackedNode) poll(ctx context.Context) {
 		}
 		return
 	}
+	n.noteStatus(&status)
+}
+
+// noteStatus requires mutex.
+func (n *trackedNode) noteStatus(status *api.Status) {
+	if n.isReturnExpected && status.State == identity.StateActive && !status.LacksLease {
+		n.countEvictions()
+		n.isReturnExpected = false
+	}
 	var uncertainty time.Duration
 	if n.status != nil {
 		uncertainty = time.Since(n.observedAt)
 		previous := listCounters(n.status)
-		for name, value := range listCounters(&status) {
+		for name, value := range listCounters(status) {
 			n.recorder.addCount(name, value-previous[name])
 		}
 		if status.Counters.PrunedBytes > n.status.Counters.PrunedBytes { // Surplus may have come and gone between two polls.
 			n.setState(n.state|results.StateSurplus, uncertainty)
 		}
 	}
-	n.setState(classifyStatus(&status)|n.state&results.StatePaused, uncertainty)
-	n.status, n.observedAt, n.awaitsLease = &status, time.Now(), n.awaitsLease && status.LacksLease
+	n.setState(classifyStatus(status)|n.state&results.StatePaused, uncertainty)
+	n.status, n.observedAt, n.awaitsLease = status, time.Now(), n.awaitsLease && status.LacksLease
 }
 
 // addToInterval adds the node's processor time, evictions and gauges. It returns its process ID, or zero if it has none.

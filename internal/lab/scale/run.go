@@ -142,13 +142,17 @@ func (r *run) trackNodes(command results.Command) (results.Header, error) {
 	for rank, index := range r.nodeIndexes {
 		names[rank] = devnet.FormatNodeName(index)
 	}
-	descriptions, err := r.cluster.FindNodes(names...)
-	if err != nil {
+	descriptions, nodesErr := r.cluster.FindNodes(names...)
+	records, err := r.readProcesses()
+	if err := errors.Join(nodesErr, err); err != nil {
 		return header, err
 	}
 	for rank, description := range descriptions {
-		r.nodes = append(r.nodes, newTrackedNode(r.nodeIndexes[rank], description, r.recorder))
+		node := newTrackedNode(r.nodeIndexes[rank], description, r.recorder)
+		// Another process may just have restarted a node that has no record.
+		node.isReturnExpected, r.nodes = node.PID != 0 && node.PID != records[node.Name].PID, append(r.nodes, node)
 	}
+	r.recorder.addViolation(checkProcesses(records, descriptions))
 	r.traffic = newTraffic(r)
 	header.Plan, header.EventNodes, header.LosesEntries = *r.plan, r.schedule.EventNodes, r.traffic.losesEntries()
 	return header, nil
@@ -178,7 +182,10 @@ func (r *run) measure(ctx context.Context, command results.Command, pollRate flo
 	length := fineInterval * (1 + (r.plan.Duration-1)/(maxIntervalCount*fineInterval))
 	var err error
 	for endAt := start; err == nil && sleepUntil(running, endAt); endAt = start.Add((time.Since(start)/length + 1) * length) {
-		if err = r.writeInterval(false); command == results.CommandStart && r.countUnsettled() == 0 {
+		if err = r.writeInterval(false); endAt.Equal(start) { // The results now have what the earlier records have shown.
+			err = errors.Join(err, r.saveProcesses(false))
+		}
+		if command == results.CommandStart && r.countUnsettled() == 0 {
 			break
 		}
 	}
@@ -190,10 +197,10 @@ func (r *run) measure(ctx context.Context, command results.Command, pollRate flo
 	unsettledCount := r.countUnsettled()
 	pollAll(final, r.nodes)
 	if command == results.CommandStart && min(unsettledCount, r.countUnsettled()) > 0 {
-		err = errors.Join(err, fmt.Errorf("%d nodes are not synchronized after %.0f s", r.countUnsettled(), time.Since(start).Seconds()))
+		err = errors.Join(err, fmt.Errorf("%d nodes are not synchronized after %.0f s%s", r.countUnsettled(), time.Since(start).Seconds(), r.describeUnsynchronized()))
 	}
 	// The keys of this run must survive a power loss in the next one.
-	return errors.Join(err, r.writeInterval(true), vfs.SyncFilesystem(r.getPath()))
+	return errors.Join(err, r.writeInterval(true), r.saveProcesses(true), vfs.SyncFilesystem(r.getPath()))
 }
 
 // countUnsettled returns the number of nodes that are to run, and are not synchronized.
@@ -204,6 +211,19 @@ func (r *run) countUnsettled() (count int) {
 		}
 	}
 	return count
+}
+
+// describeUnsynchronized returns the reason that the first unsynchronized node has given, as the end of a sentence.
+func (r *run) describeUnsynchronized() string {
+	for _, node := range r.nodes {
+		node.mutex.Lock()
+		status := node.status
+		node.mutex.Unlock()
+		if status != nil && status.NotSynchronizedReason != "" {
+			return fmt.Sprintf(", such as %s: %s", node.Name, status.NotSynchronizedReason)
+		}
+	}
+	return ""
 }
 
 func (r *run) writeInterval(isFinal bool) error {

@@ -47,6 +47,11 @@ func (s *schedule) findState(index int, offset time.Duration) (devnet.ProcessSta
 	return devnet.ProcessRunning, never
 }
 
+// stopsNode reports whether the node with index is stopped after the start.
+func (s *schedule) stopsNode(index int) bool {
+	return slices.ContainsFunc(s.Outages[index], func(planned outage) bool { return planned.From >= 0 && planned.Process == devnet.ProcessStopped })
+}
+
 // scheduler derives a schedule. It performs no I/O.
 type scheduler struct {
 	schedule

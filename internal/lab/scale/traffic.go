@@ -40,9 +40,7 @@ func newTraffic(r *run) *traffic {
 
 // losesEntries reports whether the schedule stops an entry node after the start.
 func (t *traffic) losesEntries() bool {
-	return slices.ContainsFunc(t.entries, func(entry *trackedNode) bool {
-		return slices.ContainsFunc(t.schedule.Outages[entry.index], func(planned outage) bool { return planned.From >= 0 })
-	})
+	return slices.ContainsFunc(t.entries, func(entry *trackedNode) bool { return t.schedule.stopsNode(entry.index) })
 }
 
 // isSuspended reports whether an entry node is down as planned, or has had no lease since.

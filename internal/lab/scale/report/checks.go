@@ -37,10 +37,19 @@ func (r *reporter) reportChecks(files []*results.File) {
 	if len(outcomes) < len(r.Roster.Hosts) {
 		return
 	}
+	hasLoadedRun := slices.ContainsFunc(files, func(file *results.File) bool {
+		return file.Command == results.CommandRun && file.Preload.RecordCount > 0
+	})
+	if hasLoadedRun && counts[results.TrackedCopyCount] == 0 {
+		r.addViolation("no run has listed its nodes' copies before its start, so the audit could not miss a log entry")
+	}
 	level, recordCount, scarceCount, excessCount := countReplicas(outcomes)
 	r.printStep("Replicas", outcomes, "1 key in %d: of %d saved records, %d have under %d copies, and %d more", 1<<level, recordCount, scarceCount, quorum.GroupSize, excessCount)
 	if scarceCount > 0 {
 		r.addViolation("%d of %d sampled records lack a replica at the end", scarceCount, recordCount)
+	}
+	if excessCount > 0 {
+		r.addViolation("%d of %d sampled records have a surplus copy at the end", excessCount, recordCount)
 	}
 }
 

@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/fenwick-commons/fenwick/internal/lab/scale/results"
@@ -26,7 +27,7 @@ func (h history) listEpisodes(conditions results.State) (episodes []episode) {
 		switch hasCondition := state.HasAny(conditions) && !state.HasAny(results.StateDown); {
 		case hasCondition && !isOpen:
 			episodes, isOpen = append(episodes, episode{start: transition.GetTime(), end: math.Inf(1)}), true
-		case !hasCondition && isOpen && state != results.StateSilent: // A new process of the driver begins with that state.
+		case !hasCondition && isOpen && state&^results.StatePaused != results.StateSilent: // A new process of the driver begins with that state.
 			last := &episodes[len(episodes)-1]
 			last.end, last.isInterrupted, isOpen = transition.EstimateTime(), state.HasAny(results.StateDown), false
 		}
@@ -49,6 +50,13 @@ func (h history) findEnd(conditions results.State, from, cutoff float64) (end fl
 
 func (h history) wasDown(from, until float64) bool {
 	return h.sumTime(results.StateDown, from, until) > 0
+}
+
+// isDownThroughout reports whether the node had no process at any time between from and until.
+func (h history) isDownThroughout(from, until float64) bool {
+	return h.getState(from).HasAny(results.StateDown) && !slices.ContainsFunc(h, func(next results.Transition) bool {
+		return next.GetTime() > from && next.GetTime() <= until && !next.GetState().HasAny(results.StateDown)
+	})
 }
 
 // getState returns the state at time.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +22,7 @@ type fixture struct {
 }
 
 func newFixture() *fixture {
-	f := &fixture{network: Network{Roster: devnet.Roster{Hosts: []string{"alpha"}, FounderCount: 10, SpareCount: 1}}}
+	f := &fixture{network: Network{Roster: devnet.Roster{Hosts: []string{"alpha"}, FounderCount: 10, SpareCount: 1, Hour: 2 * time.Minute}}}
 	f.interval = &results.Interval{End: 100, Counts: map[string]int64{
 		results.BusyMilliseconds: 30, results.StolenMilliseconds: 10, results.IdleMilliseconds: 60, results.PrunedBytes: 100e6, results.FetchedBytes: 50e6,
 	}}
@@ -61,6 +62,14 @@ func (f *fixture) addFailedRead(pausedNodes ...int) {
 	}
 }
 
+// addHost adds a machine with the same requests and no nodes, and returns its run.
+func (f *fixture) addHost() *results.File {
+	added := new(*f.run)
+	added.Host, added.EventNodes, added.Intervals = "beta", [][]int{nil}, []*results.Interval{{End: 100, Requests: f.interval.Requests}}
+	f.network.Roster.Hosts, f.files = append(f.network.Roster.Hosts, added.Host), append(f.files, added)
+	return added
+}
+
 func (f *fixture) writeReport() (string, error) {
 	var text strings.Builder
 	err := Write(&text, f.network, f.files, Limits{DiskBytesPerSecond: 100e6, MaxReadLatency: time.Second})
@@ -98,8 +107,21 @@ func TestEachFaultMakesTheRunVoid(t *testing.T) {
 		"only 0 records were read back, expected at least 3": func(f *fixture) {
 			f.interval.Requests = append(f.interval.Requests, &results.Requests{Kind: results.KindUpload, Latencies: results.Histogram{16: 3}})
 		},
-		"audit on alpha: invalid log":           func(f *fixture) { f.audit.Outcome.Violations = []string{"invalid log"} },
-		"1 of 1 sampled records lack a replica": func(f *fixture) { f.audit.Outcome.Held.IDs = f.audit.Outcome.Held.IDs[1:] },
+		"audit on alpha: invalid log":            func(f *fixture) { f.audit.Outcome.Violations = []string{"invalid log"} },
+		"1 of 1 sampled records lack a replica":  func(f *fixture) { f.audit.Outcome.Held.IDs = f.audit.Outcome.Held.IDs[1:] },
+		"1 of 1 sampled records have a surplus":  func(f *fixture) { f.audit.Outcome.Held.IDs = append(f.audit.Outcome.Held.IDs, 2) },
+		"no request was judged":                  func(f *fixture) { f.run.LosesEntries = true },
+		"could not miss a log entry":             func(f *fixture) { f.run.Preload.RecordCount = 1 },
+		"not measured on 1 hosts, such as beta":  func(f *fixture) { f.addHost().Intervals[0].End = 80 },
+		"not measured on 1 hosts, such as alpha": func(f *fixture) { f.addHost(); f.run.LosesEntries, f.interval.End = true, 80 },
+		"worst read p99 of 10 s is 2048 ms":      func(f *fixture) { f.addHost().Intervals[0].End, f.interval.Requests[9].Latencies[176] = 90, 3 },
+		"2 of 3 requests of the kind 404 have failed": func(f *fixture) {
+			f.interval.Requests = append(f.interval.Requests, &results.Requests{Kind: results.KindMissing, Latencies: results.Histogram{16: 1, 999: 2}})
+		},
+		"with at most 2 of their group down; at 90 s": func(f *fixture) { // Node 3 has been evicted by then.
+			f.addTransitions(results.NewTransition(3, results.StateDown, 50, 0))
+			f.addFailedRead(4, 5)
+		},
 		"verify on alpha got a wrong answer": func(f *fixture) {
 			f.files = append(f.files, new(*f.verify))
 			f.files[3].CreatedAt, f.verify.Outcome = time.Unix(9, 0), &results.Outcome{HasWrongAnswer: true}
@@ -110,5 +132,24 @@ func TestEachFaultMakesTheRunVoid(t *testing.T) {
 		if text, err := f.writeReport(); !errors.Is(err, ErrVoid) || !strings.Contains(text, expected) {
 			t.Errorf("got the error %v, expected a void run with %q", err, expected)
 		}
+	}
+}
+
+func TestAMemberThatHasJustStoppedExplainsAFailedRead(t *testing.T) {
+	f := newFixture()
+	f.addTransitions(results.NewTransition(3, results.StateDown, 70, 0))
+	f.addFailedRead(4, 5)
+	if _, err := f.writeReport(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewProcessOfTheDriverEndsNoEpisode(t *testing.T) {
+	transitions := history{
+		results.NewTransition(0, results.StateSurplus, 1, 0), results.NewTransition(0, results.StateSilent, 2, 0),
+		results.NewTransition(0, results.StateSilent|results.StatePaused, 3, 0),
+	}
+	if episodes := transitions.listEpisodes(results.StateSurplus); len(episodes) != 1 || !math.IsInf(episodes[0].end, 1) {
+		t.Errorf("got the episodes %v, expected one without an end", episodes)
 	}
 }

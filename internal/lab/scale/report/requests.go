@@ -13,6 +13,10 @@ import (
 const (
 	// minSentFraction of the planned requests must have been sent.
 	minSentFraction = 0.95
+	// maxFailedFraction of the requests of a kind may fail. Uploads and 404s do with 3 of their group down.
+	maxFailedFraction = 0.5
+	// A member that has been stopped for evictionDelayFactor departure timeouts has been evicted.
+	evictionDelayFactor = 1.7
 	// outageMargin widens a failed read, for the error of the clocks and the time that a resumed member needs to answer.
 	outageMargin = 1
 )
@@ -81,6 +85,9 @@ func (r *reporter) reportRequests(current *run) {
 		}
 	}
 	r.printRow("Machines that were never down, to which all figures of requests refer", fmt.Sprint(steadyCount))
+	if steadyCount == 0 {
+		r.addViolation("every machine has lost an entry node, so no request was judged; use a number of hosts that is a multiple of the number of domains")
+	}
 	r.printRow("Requests that this driver has sent over 100 ms late", formatNumbers(current.sumUsage(0, math.Inf(1)).counts[results.LateRequestCount]))
 	plan := &current.Plan
 	plannedCounts := map[results.RequestKind]float64{
@@ -90,7 +97,10 @@ func (r *reporter) reportRequests(current *run) {
 		plannedCounts[results.KindUpload] += event.Rate * max(min(event.Duration.Seconds(), current.end-event.At.Seconds()), 0)
 	}
 	for _, kind := range requestKinds {
-		total, _, worstLatency := current.sumRequests(kind, 0, current.end)
+		total, _, worstLatency := current.sumRequests(kind, 0, current.lastEnd)
+		if float64(total.CountFailures()) > maxFailedFraction*float64(total.CountRequests()) {
+			r.addViolation("%d of %d requests of the kind %s have failed", total.CountFailures(), total.CountRequests(), kind)
+		}
 		// Each machine may be one request behind.
 		if planned := (plannedCounts[kind]/float64(len(r.Roster.Hosts)) - 1) * float64(steadyCount); float64(total.CountRequests()) < minSentFraction*planned {
 			r.addViolation("only %d of %.0f planned requests of the kind %s were sent", total.CountRequests(), planned, kind)
@@ -112,7 +122,7 @@ func (r *reporter) reportFailures(current *run) {
 			}
 		}
 	}
-	reads, _, _ := current.sumRequests(results.KindRead, 0, math.Ceil(current.end)+results.WindowSeconds)
+	reads, _, _ := current.sumRequests(results.KindRead, 0, math.Ceil(current.lastEnd)+results.WindowSeconds)
 	unexplainedCount, example := reads.CountFailures(), "none is listed"
 	for _, failure := range failures {
 		if failure.Kind != results.KindRead {
@@ -134,7 +144,7 @@ func (r *reporter) reportFailures(current *run) {
 }
 
 // countAbsentHolders returns how many members of the key's group were stopped, paused or starting at some time during failure.
-// An eviction replaces a stopped member, so the group extends to the 7th member that was not stopped.
+// An eviction replaces a stopped member, so the group extends to the 7th member that was not stopped, and omits those that must have been evicted.
 func (r *reporter) countAbsentHolders(current *run, failure *results.Failure) (absentCount int) {
 	if r.ring == nil {
 		holders := make([]placement.Holder, len(r.Nodes))
@@ -147,7 +157,8 @@ func (r *reporter) countAbsentHolders(current *run, failure *results.Failure) (a
 	from, until, presentCount := failure.Start-outageMargin, failure.End+outageMargin, 0
 	for position := range r.ring.WalkNearest(failure.Key) {
 		transitions := current.histories[r.nodeIndexes[position]]
-		if isSpare := r.nodeIndexes[position] >= r.Roster.FounderCount; isSpare && transitions.sumTime(results.StateDown, 0, until) >= until {
+		stoppedAt := from - evictionDelayFactor*r.Roster.GetDepartureTimeout().Seconds()
+		if isSpare := r.nodeIndexes[position] >= r.Roster.FounderCount; (isSpare || stoppedAt >= 0) && transitions.isDownThroughout(stoppedAt, until) {
 			continue
 		}
 		if transitions.sumTime(results.StateDown|results.StatePaused, from, until)+transitions.sumTimeWithin(results.StateJoining, results.StateSilent, from, until) > 0 {

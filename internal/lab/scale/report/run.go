@@ -19,9 +19,9 @@ const minCoveredFraction = 0.9
 // run is the merged files of one start time.
 type run struct {
 	results.Header
-	// end is when the first machine has stopped, or for a start the last.
-	end      float64
-	machines map[string]*machine
+	// end is when the first machine has stopped, or for a start the last. lastEnd is always that of the last.
+	end, lastEnd float64
+	machines     map[string]*machine
 	// histories has the transitions of each node, by its index.
 	histories  map[int]history
 	eventNodes [][]int
@@ -90,6 +90,14 @@ func (m *machine) getEnd() (end float64) {
 	return end
 }
 
+// isComplete reports whether the machine has measured enough of a run that ends at end. A planned power loss excuses a gap, but not an early end.
+func (m *machine) isComplete(end float64) bool {
+	if m.LosesEntries {
+		return m.getEnd() >= minCoveredFraction*end
+	}
+	return m.sumUsage(0, end).seconds >= minCoveredFraction*end
+}
+
 // findEnd prefers the machines that have finished, so that a crashed one does not shorten the run.
 func (r *run) findEnd() {
 	first, last := math.Inf(1), 0.0
@@ -98,7 +106,7 @@ func (r *run) findEnd() {
 			first = min(first, current.getEnd())
 		}
 	}
-	if r.end = min(first, last, r.Plan.Duration.Seconds()); r.Command == results.CommandStart {
+	if r.end, r.lastEnd = min(first, last, r.Plan.Duration.Seconds()), min(last, r.Plan.Duration.Seconds()); r.Command == results.CommandStart {
 		r.end = last
 	}
 }
@@ -145,7 +153,7 @@ func (r *reporter) checkMachines(current *run) {
 		}
 		if source.outcome == nil {
 			unfinished = append(unfinished, host)
-		} else if current.Command == results.CommandRun && !source.LosesEntries && source.sumUsage(0, current.end).seconds < minCoveredFraction*current.end {
+		} else if current.Command == results.CommandRun && !source.isComplete(current.lastEnd) {
 			incomplete = append(incomplete, host)
 		}
 	}
