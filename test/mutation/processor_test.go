@@ -21,10 +21,10 @@ func init() {
 			{"protocol/prune/scheduler.go", " && s.unsteeredCount < minWindowCount", ""},
 		}},
 		{"background handlers keep the processor", detectByTest("peer/rpc", "TestOnlyBackgroundMethodsYieldAScarceProcessor"), []edit{
-			{"peer/rpc/client.go", "c.yieldBeforeHandler(wire.Method(request.Kind))", ""},
+			{"peer/rpc/client.go", "c.Scheduler.Yield(workClass, 1)", "_ = workClass"},
 		}},
 		{"scarce processors are no overload", detectByTest("peer/rpc", "TestScarceProcessorIsAnOverloadAndDelaysOnlyBackgroundPings"), []edit{
-			{"peer/rpc/overload.go", " || c.isProcessorScarce()", ""},
+			{"platform/qos/scheduler.go", "max(s.getPeerDelay(), s.processor.getScarceDelay())", "s.getPeerDelay()"},
 		}},
 	})
 }

@@ -50,7 +50,7 @@ func init() {
 		}},
 		{"the periodic check ignores the congestion", detectByTest("testing/sim", "TestPeriodicCheckWaitsForACongestion"), []edit{
 			{"protocol/replication/repair/periodic.go", "checkDelayFactor = 2048", "checkDelayFactor = 0"},
-			{"protocol/replication/repair/periodic.go", "&& s.Client.IsOverloaded()", "&& false"},
+			{"protocol/replication/repair/periodic.go", "&& s.Client.Scheduler.IsOverloaded()", "&& false"},
 		}},
 		{"a queue beyond the timeouts is no congestion", detectByTest("peer/rpc", "TestTimeoutsDelayRetriesOnlyIfThePeerIsSending"), []edit{
 			{"peer/rpc/queuedelay.go", "health.lastRequestAt > sentAt", "false"},

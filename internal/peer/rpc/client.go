@@ -97,6 +97,8 @@ type peerHealth struct {
 
 // Client sends requests. A request to the local node goes directly to its handler.
 type Client struct {
+	// Scheduler admits the background work of the whole node. The client tells it the delay of the peers.
+	Scheduler *qos.Scheduler
 	// Retries is the budget of the whole node.
 	Retries RetryBudget
 
@@ -108,8 +110,6 @@ type Client struct {
 	findFounder func(identity.PublicKey) *identity.Member
 	// backlogLimit is zero until EnableShedding, and then immutable.
 	backlogLimit time.Duration
-	// governor is nil until SetGovernor.
-	governor atomic.Pointer[qos.Governor]
 
 	sentBytes, receivedBytes atomic.Int64
 	stalledWriteBytes        atomic.Int64
@@ -143,6 +143,7 @@ type Client struct {
 // NewClient returns a client for the node with the key self.
 func NewClient(runtime sched.Runtime, network transport.Transport, self identity.PublicKey) *Client {
 	c := &Client{runtime: runtime, transport: network, self: self, peers: map[identity.PublicKey]*peerHealth{}}
+	c.Scheduler = qos.NewScheduler(runtime, c.getPeerDelay)
 	c.Retries.getSpacing = c.getRetrySpacing
 	return c
 }
@@ -152,7 +153,8 @@ func (c *Client) Serve(handler transport.Handler) {
 	c.handler, handler = handler, wire.LimitDecoding(handler)
 	c.transport.Serve(func(sender identity.PublicKey, class transport.Class, request transport.Message) transport.Message {
 		c.observeRequest(sender, wire.Method(request.Kind))
-		c.yieldBeforeHandler(wire.Method(request.Kind))
+		_, workClass := getWorkClasses(wire.Method(request.Kind))
+		c.Scheduler.Yield(workClass, 1)
 		reply := handler(sender, class, request)
 		c.receivedBytes.Add(measureMessage(request))
 		c.sentBytes.Add(measureMessage(reply))
@@ -376,7 +378,8 @@ func (c *Client) getHealth(peer *identity.Member) *peerHealth {
 // Call sends request and waits for the reply, or until peer has stalled. A peer that has stalled already gets only control requests,
 // because it would have to answer all abandoned ones when it recovers.
 func (c *Client) Call(peer *identity.Member, class transport.Class, request transport.Message, timeout time.Duration) Reply {
-	c.Yield(peer, getYieldPolicy(wire.Method(request.Kind)).callTimeout)
+	workClass, _ := getWorkClasses(wire.Method(request.Kind))
+	c.Yield(peer, workClass)
 	if class != transport.ClassControl && c.GetHealth(peer).IsStalled {
 		sched.Sleep(c.runtime, probeDelay) // A ping may show that the stall is over.
 		if c.GetHealth(peer).IsStalled {

@@ -6,6 +6,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 // servedTransport keeps the handler that it is asked to serve.
@@ -24,7 +25,7 @@ func TestOpenRequestsShareDecodingBudget(t *testing.T) {
 	}
 	runningCount := 0
 	// Each admitted request sends the next, so all are in progress at once.
-	(&Client{transport: served}).Serve(func(_ identity.PublicKey, _ transport.Class, request transport.Message) transport.Message {
+	NewClient(sched.System{}, served, identity.PublicKey{1}).Serve(func(_ identity.PublicKey, _ transport.Class, request transport.Message) transport.Message {
 		if len(request.Header) == 0 {
 			return wire.StatusOK.NewReply()
 		}

@@ -40,8 +40,15 @@ func (m *slowReplyMeter) areMostSlow(now sched.Instant) bool {
 	return m.slowPermille > 500 && now.Sub(m.sampledAt) < slowReplyLifetime
 }
 
-// IsOverloaded reports a congestion, scarce processors, or that most peers are slow to answer small writes and queries. Work that can wait then does.
-func (c *Client) IsOverloaded() bool { return c.getRetrySpacing() > 0 || c.isProcessorScarce() }
+// getPeerDelay returns the congestion, and at least slowReplyDelay while most peers are slow to answer small writes and queries.
+func (c *Client) getPeerDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.slowReplies.areMostSlow(c.runtime.Now()) {
+		return max(c.computeCongestion(), slowReplyDelay)
+	}
+	return c.computeCongestion()
+}
 
 // getRetrySpacing returns the least time between two retries that draw on the budget.
 func (c *Client) getRetrySpacing() time.Duration {

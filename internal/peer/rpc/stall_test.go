@@ -112,11 +112,11 @@ func TestSlowRepliesOfMostPeersAreAnOverload(t *testing.T) {
 				}
 				sched.Sleep(p.runtime, 3*slowReplyDelay)
 			}
-			if actual := p.client.IsOverloaded(); actual != expected {
+			if actual := p.client.Scheduler.IsOverloaded(); actual != expected {
 				t.Errorf("IsOverloaded() = %t with %d slow peers, expected %t", actual, slowCount, expected)
 			}
 			sched.Sleep(p.runtime, slowReplyLifetime)
-			if p.client.IsOverloaded() {
+			if p.client.Scheduler.IsOverloaded() {
 				t.Errorf("IsOverloaded() = true %v after the last reply, expected false", slowReplyLifetime)
 			}
 		})

@@ -1,5 +1,6 @@
-// Package qos shares a node's disk and CPU among background jobs, and slows them down when reads become slow or processors scarce.
-// Reads and writes never pass through it. No job holds a slot while it waits for a peer.
+// Package qos shares a node among its background work. A Scheduler admits requests, comparisons and transfers by the load,
+// and a Governor the jobs on the disk by the latency of reads. Reads, writes and heartbeats never pass through either.
+// No job holds a slot of the Governor while it waits for a peer.
 package qos
 
 import (
@@ -89,14 +90,11 @@ type Governor struct {
 	budget       budget
 }
 
-// NewGovernor returns a governor. getDiskFill returns the used fraction of the quota and must not block.
-func NewGovernor(runtime sched.Runtime, options Options, getDiskFill func() float64) *Governor {
+// NewGovernor returns a governor whose jobs share the processor's budget of scheduler. getDiskFill returns the used fraction of the quota and must not block.
+func NewGovernor(scheduler *Scheduler, options Options, getDiskFill func() float64) *Governor {
 	options.SlotCount = options.GetSlotCount()
-	governor := &Governor{runtime: runtime, options: options, getDiskFill: getDiskFill, processor: newProcessorBudget(runtime)}
-	if options.Unthrottled {
-		governor.processor.meter = nil
-	}
-	governor.budget.noteRead(runtime.Now()) // A newcomer gets no reads yet, but the nodes that it copies from do.
+	governor := &Governor{runtime: scheduler.runtime, options: options, getDiskFill: getDiskFill, processor: scheduler.processor}
+	governor.budget.noteRead(scheduler.runtime.Now()) // A newcomer gets no reads yet, but the nodes that it copies from do.
 	return governor
 }
 

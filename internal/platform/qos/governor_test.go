@@ -14,6 +14,7 @@ const testJobBytes = 1 << 20
 
 type testGovernor struct {
 	*Governor
+	work      *Scheduler
 	scheduler *simsched.Scheduler
 	process   *simsched.Process
 	// doneCounts and refusedCounts are per flow.
@@ -24,7 +25,8 @@ func newTestGovernor(t *testing.T, diskFill float64) *testGovernor {
 	scheduler := simsched.New(1)
 	t.Cleanup(scheduler.Close)
 	process := scheduler.NewProcess("node")
-	return &testGovernor{NewGovernor(process, Options{SlotCount: 2}, func() float64 { return diskFill }), scheduler, process, map[Flow]int{}, map[Flow]int{}}
+	work := NewScheduler(process, func() time.Duration { return 0 })
+	return &testGovernor{NewGovernor(work, Options{SlotCount: 2}, func() float64 { return diskFill }), work, scheduler, process, map[Flow]int{}, map[Flow]int{}}
 }
 
 // saturate submits jobs of 10 ms from taskCount tasks without end.

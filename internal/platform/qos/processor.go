@@ -85,21 +85,21 @@ type processorBudget struct {
 	runtime sched.Runtime
 	// meter is nil if computations take no time. Nothing is limited then.
 	meter sched.DelayMeter
-	// scarceUntil is the sched.Instant before which Governor.IsProcessorScarce is true.
-	scarceUntil atomic.Int64
+	// scarceDelay is the time.Duration that getScarceDelay returns before the sched.Instant scarceUntil.
+	scarceDelay, scarceUntil atomic.Int64
 
 	mutex sync.Mutex // protects the fields below
 	lanes [laneCount]stepLane
 	// window is the steps of laneStart per sample, and infinite while there is no limit.
 	window     float64
 	isSampling bool
-	// delayedAt is the time of the last sample above maxSchedulingDelay.
+	// lastDelay is the last sample above maxSchedulingDelay, from delayedAt.
+	lastDelay time.Duration
 	delayedAt sched.Instant
 }
 
 func newProcessorBudget(runtime sched.Runtime) *processorBudget {
 	budget := &processorBudget{runtime: runtime, window: math.Inf(1)}
-	budget.meter, _ = runtime.(sched.DelayMeter)
 	budget.startInterval()
 	return budget
 }
@@ -181,9 +181,10 @@ func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) 
 		usedWindow = max(usedWindow, lane.spentCount/laneFactors[index])
 	}
 	isRepeated := delay > maxSchedulingDelay && p.isLimited()
+	shorterDelay := min(delay, p.lastDelay) // One sample may include a pause of the process.
 	switch {
 	case delay > maxSchedulingDelay:
-		p.window, p.delayedAt = max(minWindow, min(p.window, max(usedWindow, minDecreaseWindow))/2), now
+		p.window, p.lastDelay, p.delayedAt = max(minWindow, min(p.window, max(usedWindow, minDecreaseWindow))/2), delay, now
 	case now.Sub(p.delayedAt) >= limitLifetime:
 		p.window = math.Inf(1)
 	case usedWindow >= p.window/2:
@@ -192,8 +193,17 @@ func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) 
 	if p.window > maxScarceWindow {
 		p.scarceUntil.Store(0)
 	} else if isRepeated {
+		p.scarceDelay.Store(int64(shorterDelay))
 		p.scarceUntil.Store(int64(now.Add(limitLifetime)))
 	}
+}
+
+// getScarceDelay returns the scheduling delay while processors are scarce, and otherwise zero.
+func (p *processorBudget) getScarceDelay() time.Duration {
+	if p.runtime.Now() >= sched.Instant(p.scarceUntil.Load()) {
+		return 0
+	}
+	return time.Duration(p.scarceDelay.Load())
 }
 
 func (p *processorBudget) startInterval() {

@@ -26,7 +26,7 @@ func (r meteredRuntime) MeasureDelay(interval time.Duration) time.Duration {
 
 func newMeteredGovernor(t *testing.T, getDelay func(now sched.Instant) time.Duration) *testGovernor {
 	g := newTestGovernor(t, 0)
-	g.Governor = NewGovernor(meteredRuntime{g.process, getDelay}, g.options, g.getDiskFill)
+	g.work.SetDelayMeter(meteredRuntime{g.process, getDelay})
 	return g
 }
 
@@ -56,7 +56,7 @@ func (g *testGovernor) measureRate(count *int, settlingTime time.Duration) int {
 func TestStepsFollowTheSchedulingDelay(t *testing.T) {
 	delay := maxSchedulingDelay
 	g := newMeteredGovernor(t, func(sched.Instant) time.Duration { return delay })
-	startCount, handlerCount := g.repeatStep(4, func() { g.YieldBeforeStart(1, MaxStartWait) }), g.repeatStep(4, g.YieldBeforeHandler)
+	startCount, handlerCount := g.repeatStep(4, func() { g.work.Yield(WorkDial, 1) }), g.repeatStep(4, func() { g.work.Yield(WorkHandler, 1) })
 	for _, phase := range []struct {
 		delay                  time.Duration
 		startRate, handlerRate int
@@ -80,7 +80,7 @@ func TestStepsSettleAtTheCapacityOfTheProcessor(t *testing.T) {
 		}
 		return 0
 	})
-	stepCount = g.repeatStep(100, func() { g.YieldBeforeStart(1, MaxStartWait) })
+	stepCount = g.repeatStep(100, func() { g.work.Yield(WorkDial, 1) })
 	const capacity = capacityPerInterval * int(time.Second/sampleInterval)
 	if rate := g.measureRate(stepCount, time.Second); rate < capacity*2/3 || rate > capacity {
 		t.Errorf("%d steps ran per second, expected %d to %d", rate, capacity*2/3, capacity)
@@ -89,7 +89,7 @@ func TestStepsSettleAtTheCapacityOfTheProcessor(t *testing.T) {
 
 func TestScarceProcessorLeavesTheGuaranteedRate(t *testing.T) {
 	g, megabytes := newMeteredGovernor(t, func(sched.Instant) time.Duration { return longDelay }), 0
-	g.repeatStep(100, func() { g.YieldBeforeStart(1, MaxStartWait) })
+	g.repeatStep(100, func() { g.work.Yield(WorkDial, 1) })
 	g.process.Go(func() {
 		g.RunInTurns(ClassAudit, math.MaxInt, func(chargeBytes func(int)) {
 			for ; ; megabytes++ {
@@ -104,20 +104,20 @@ func TestScarceProcessorLeavesTheGuaranteedRate(t *testing.T) {
 }
 
 func TestUrgentStepsPrecedeOthersAndNoneExceedsItsTimeout(t *testing.T) {
-	g, longestWaits := newMeteredGovernor(t, func(sched.Instant) time.Duration { return longDelay }), map[time.Duration]time.Duration{}
-	yieldFor := func(timeout time.Duration) {
+	g, longestWaits := newMeteredGovernor(t, func(sched.Instant) time.Duration { return longDelay }), map[WorkClass]time.Duration{}
+	yieldFor := func(class WorkClass) {
 		startedAt := g.process.Now()
-		g.YieldBeforeStart(1, timeout)
-		longestWaits[timeout] = max(longestWaits[timeout], g.process.Now().Sub(startedAt))
+		g.work.Yield(class, 1)
+		longestWaits[class] = max(longestWaits[class], g.process.Now().Sub(startedAt))
 	}
-	g.repeatStep(20, func() { yieldFor(MaxStartWait) })
+	g.repeatStep(20, func() { yieldFor(WorkDial) })
 	g.scheduler.RunFor(5 * time.Second)
-	g.process.Go(func() { yieldFor(MaxUrgentWait) })
+	g.process.Go(func() { yieldFor(WorkExchange) })
 	g.scheduler.RunFor(time.Second)
-	g.repeatStep(500, func() { yieldFor(MaxStartWait) })
+	g.repeatStep(500, func() { yieldFor(WorkDial) })
 	g.scheduler.RunFor(10 * time.Second)
-	if urgent, other := longestWaits[MaxUrgentWait], longestWaits[MaxStartWait]; urgent == 0 || urgent > sampleInterval+longDelay || other != MaxStartWait {
-		t.Errorf("an urgent step waited %v and others up to %v, expected one sample and %v", urgent, other, MaxStartWait)
+	if urgent, other := longestWaits[WorkExchange], longestWaits[WorkDial]; urgent == 0 || urgent > sampleInterval+longDelay || other != maxStartWait {
+		t.Errorf("an urgent step waited %v and others up to %v, expected one sample and %v", urgent, other, maxStartWait)
 	}
 }
 
@@ -127,13 +127,13 @@ func TestIdleNodeTakesNoSamplesAndForgetsItsLimit(t *testing.T) {
 		sampleCount++
 		return longDelay
 	})
-	g.process.Go(func() { g.YieldBeforeStart(minSampledStepCount, MaxStartWait) })
+	g.process.Go(func() { g.work.Yield(WorkDial, minSampledStepCount) })
 	if rate := g.measureRate(&sampleCount, time.Second); sampleCount == 0 || rate > 0 {
 		t.Fatalf("%d samples were taken, %d per second without work, expected some and 0", sampleCount, rate)
 	}
 	g.process.Go(func() {
 		for range 1000 {
-			g.YieldBeforeStart(1, MaxStartWait)
+			g.work.Yield(WorkDial, 1)
 		}
 		isDone = true
 	})
@@ -146,7 +146,7 @@ func TestOnlyRepeatedDelaysMakeTheProcessorScarce(t *testing.T) {
 	lateCount, scarceCount := 0, 0
 	var g *testGovernor
 	g = newMeteredGovernor(t, func(sched.Instant) time.Duration {
-		if g.IsProcessorScarce() {
+		if g.work.IsProcessorScarce() {
 			scarceCount++
 		}
 		if lateCount--; lateCount >= 0 {
@@ -154,11 +154,36 @@ func TestOnlyRepeatedDelaysMakeTheProcessorScarce(t *testing.T) {
 		}
 		return 0
 	})
-	g.repeatStep(1, g.YieldBeforeHandler)
+	g.repeatStep(1, func() { g.work.Yield(WorkHandler, 1) })
 	for _, count := range []int{1, 10} {
 		lateCount, scarceCount = count, 0
-		if g.scheduler.RunFor(2 * limitLifetime); (scarceCount > 0) != (count > 1) || g.IsProcessorScarce() {
-			t.Errorf("%d long delays made the processor scarce in %d samples, and %t afterwards", count, scarceCount, g.IsProcessorScarce())
+		if g.scheduler.RunFor(2 * limitLifetime); (scarceCount > 0) != (count > 1) || g.work.IsProcessorScarce() {
+			t.Errorf("%d long delays made the processor scarce in %d samples, and %t afterwards", count, scarceCount, g.work.IsProcessorScarce())
 		}
+	}
+}
+
+func TestLoadIsTheLongerDelayAndIgnoresOnePause(t *testing.T) {
+	var peerDelay time.Duration
+	delays, loads := []time.Duration{longDelay, longDelay, longDelay, time.Hour, longDelay}, map[time.Duration]bool{}
+	var g *testGovernor
+	g = newMeteredGovernor(t, func(sched.Instant) (delay time.Duration) {
+		if loads[g.work.GetLoad()] = true; len(delays) > 0 {
+			delay, delays = delays[0], delays[1:]
+		}
+		return delay
+	})
+	g.work.getPeerDelay = func() time.Duration { return peerDelay }
+	g.process.Go(func() {
+		for len(delays) > 0 {
+			g.work.Yield(WorkHandler, 1)
+			sched.Sleep(g.process, time.Millisecond)
+		}
+	})
+	if g.scheduler.RunFor(2 * time.Hour); len(loads) != 2 || !loads[0] || !loads[longDelay] {
+		t.Errorf("the loads were %v, expected 0 and %v", loads, longDelay)
+	}
+	if peerDelay = time.Second; g.work.GetLoad() != peerDelay {
+		t.Errorf("GetLoad() = %v, expected the peers' delay of %v", g.work.GetLoad(), peerDelay)
 	}
 }

@@ -30,9 +30,8 @@ func TestOnlyDialsOutsideThePanelYieldAScarceProcessor(t *testing.T) {
 			t.Fatalf("the node has %d targets and a panel of %d, expected at least 4 outside the panel", targetCount, panelSize)
 		}
 		if isScarce {
-			governor := qos.NewGovernor(starvedRuntime{process}, qos.Options{}, func() float64 { return 0 })
-			service.client.SetGovernor(governor)
-			process.Go(func() { governor.YieldBeforeStart(100, qos.MaxStartWait) })
+			service.client.Scheduler.SetDelayMeter(starvedRuntime{process})
+			process.Go(func() { service.client.Scheduler.Yield(qos.WorkDial, 100) })
 			n.scheduler.RunFor(time.Second)
 		}
 		initialCount := service.client.GetCallCounts()["ping"]

@@ -209,7 +209,7 @@ func (n *testNode) start(runtime sched.Runtime, link transport.Transport, networ
 	n.Service = New(Config{
 		Runtime: runtime, FS: fs, Logger: logger, Network: network, Key: key, Client: client, Membership: members, Store: n.disk, Account: account,
 		Log:      requireValue(prunelog.Open(runtime, fs, account, network.Authority, key, certificate)),
-		Governor: qos.NewGovernor(runtime, qos.Options{}, func() float64 { return 0 }), AuditRegistry: &AuditRegistry{}, sizeMultiplier: modeledRecordSize / 8,
+		Governor: qos.NewGovernor(client.Scheduler, qos.Options{}, func() float64 { return 0 }), AuditRegistry: &AuditRegistry{}, sizeMultiplier: modeledRecordSize / 8,
 		NoteRefusedChallenge: func(record.Range) { n.refusalCount++ },
 	})
 	client.Serve(n.handleRequest)

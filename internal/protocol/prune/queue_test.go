@@ -24,7 +24,7 @@ func newTestQueue(t *testing.T) *testQueue {
 	scheduler := simsched.New(1)
 	t.Cleanup(scheduler.Close)
 	process := scheduler.NewProcess("node")
-	governor := qos.NewGovernor(process, qos.Options{}, func() float64 { return 0 })
+	governor := qos.NewGovernor(qos.NewScheduler(process, getNoDelay), qos.Options{}, func() float64 { return 0 })
 	return &testQueue{readQueue: readQueue{runtime: process, governor: governor, timeout: time.Minute}, scheduler: scheduler}
 }
 
@@ -71,10 +71,14 @@ func (r starvedRuntime) MeasureDelay(interval time.Duration) time.Duration {
 	return delay
 }
 
+func getNoDelay() time.Duration { return 0 }
+
 func TestSmallProofsYieldAScarceProcessorWithoutExpiring(t *testing.T) {
 	const jobCount, jobInterval = 200, 40 * time.Millisecond
 	q := newTestQueue(t)
-	q.timeout, q.governor = 2*time.Second, qos.NewGovernor(starvedRuntime{q.runtime}, qos.Options{}, func() float64 { return 0 })
+	scheduler := qos.NewScheduler(q.runtime, getNoDelay)
+	scheduler.SetDelayMeter(starvedRuntime{q.runtime})
+	q.timeout, q.governor = 2*time.Second, qos.NewGovernor(scheduler, qos.Options{}, func() float64 { return 0 })
 	maxPendingCount := 0
 	for index := range jobCount {
 		q.submitJob(newRequest(byte(index), byte(index), 1), q.timeout)

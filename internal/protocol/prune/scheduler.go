@@ -204,7 +204,7 @@ func (s *scheduler) countSurveyed() int { return s.runningCount - s.unsteeredCou
 
 // hasWindowRoom also counts the audits beyond the window's lifetime during an overload, because replacing them would make all audits later.
 func (s *scheduler) hasWindowRoom(now sched.Instant) bool {
-	if s.service.Client.IsOverloaded() {
+	if s.service.Client.Scheduler.IsOverloaded() {
 		return s.window.hasRoom(now, 0) && s.unsteeredCount < minWindowCount
 	}
 	return s.window.hasRoom(now, s.service.computeWindowBytes())
@@ -248,7 +248,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 		return service.Network.ProofLifetime()
 	}
 	// An overload lengthens the round trip too, but then a survey does not help.
-	isDistant := service.Client.GetBaseRoundTrip() >= minDistantRoundTrip && !service.Client.IsOverloaded()
+	isDistant := service.Client.GetBaseRoundTrip() >= minDistantRoundTrip && !service.Client.Scheduler.IsOverloaded()
 	smallAuditDelay := s.viewChanges.getDelay(state.foundAt, now)
 	if !s.hasWindowRoom(now) {
 		smallAuditDelay = min(idleScanInterval, s.window.lifetime)

@@ -219,15 +219,14 @@ func TestAuditsOfStarvedMembersDoNotExpire(t *testing.T) {
 
 func TestOverloadedPrunerDoesNotReplaceLateAudits(t *testing.T) {
 	n, pruner := startTinyNetwork(t, 64, 300)
-	governor := qos.NewGovernor(starvedRuntime{pruner.Runtime}, qos.Options{}, func() float64 { return 0 })
-	pruner.Client.SetGovernor(governor)
+	pruner.Client.Scheduler.SetDelayMeter(starvedRuntime{pruner.Runtime})
 	pruner.process.Go(func() {
 		for {
-			governor.YieldBeforeStart(1, qos.MaxStartWait)
+			pruner.Client.Scheduler.Yield(qos.WorkQuery, 1)
 			sched.Sleep(pruner.Runtime, 10*time.Millisecond)
 		}
 	})
-	if n.scheduler.RunFor(time.Second); !pruner.Client.IsOverloaded() {
+	if n.scheduler.RunFor(time.Second); !pruner.Client.Scheduler.IsOverloaded() {
 		t.Fatal("the pruner is not overloaded, expected scarce processors")
 	}
 	auditDuration := pruner.Network.ProofLifetime() * 3 / 4

@@ -49,7 +49,7 @@ func (s *maintainer) runMaintenance() {
 			s.triggers.NotePause() // The process was paused, so it has missed writes.
 		}
 		// During an overload most writes are missed, and the comparisons that a hint requests wait for its end too.
-		if now := s.Runtime.Now(); !s.Client.IsOverloaded() || now.Sub(hintedAt) >= repair.MaxPostponement {
+		if now := s.Runtime.Now(); !s.Client.Scheduler.IsOverloaded() || now.Sub(hintedAt) >= repair.MaxPostponement {
 			s.hints.SendHints()
 			hintedAt = now
 		}

@@ -66,7 +66,7 @@ func NewBatcher(runtime sched.Runtime, client *rpc.Client, members *membership.S
 	b := &Batcher{
 		Runtime: runtime, GetCongestion: client.GetCongestion,
 		AdmitRequest: func(member *identity.Member, countQueries func() int) func() {
-			client.Yield(member, qos.MaxStartWait)
+			client.Yield(member, qos.WorkQuery)
 			return window.admitRequest(client.GetIdleRoundTrip(member), countQueries)
 		},
 		syncTable: members.RequestSync,

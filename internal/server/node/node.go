@@ -132,6 +132,9 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	findFounder := memberbase.NewFounderFinder(config.Network, config.FoundersBase)
 	n.client.SetStableAddresses(findFounder)
 	n.client.EnableShedding(config.Network.LeaseDuration())
+	if meter, isMetered := runtime.(sched.DelayMeter); isMetered && !config.Tuning.Background.Unthrottled {
+		n.client.Scheduler.SetDelayMeter(meter)
+	}
 	n.getReachabilityAlarm, n.getHandshakeCount = environment.GetReachabilityAlarm, environment.GetHandshakeCount
 	if n.account, err = quota.Open(fs, config.CapacityBytes); err != nil {
 		return nil, fmt.Errorf("open the disk quota: %w", err)
@@ -152,8 +155,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the membership: %w", err)
 	}
-	governor := qos.NewGovernor(runtime, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
-	n.client.SetGovernor(governor)
+	governor := qos.NewGovernor(n.client.Scheduler, config.Tuning.Background, func() float64 { return float64(n.account.GetUsedBytes()) / float64(config.CapacityBytes) })
 	n.membership.DialNeighbors()
 	if n.log, err = prunelog.Open(runtime, fs, n.account, config.Network.Authority, config.Key, config.Certificate); err != nil {
 		return nil, fmt.Errorf("open the prune log: %w", err)

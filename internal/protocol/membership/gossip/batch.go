@@ -76,7 +76,7 @@ func (g *Spreader) runBatches() {
 		// The table refuses the earlier records before it verifies them, unless the latest one was invalid.
 		for _, members := range [][]identity.Member{latest, earlier} {
 			for page := range slices.Chunk(members, batchPageSize) {
-				g.client.YieldBeforeWork(len(page), qos.MaxUrgentWait)
+				g.client.Scheduler.Yield(qos.WorkExchange, len(page))
 				g.node.MergeRelayed(page)
 			}
 		}

@@ -186,7 +186,7 @@ func (p *Prober) DialNeighbors() {
 	p.client.Runtime.Go(func() {
 		for _, member := range memberview.AppendDistinct(slices.Clone(panel), view.ListRingNeighbors(view.Self, quorum.GroupSize)...)[len(panel):] {
 			sched.Sleep(p.client.Runtime, memberrpc.SendInterval)
-			p.client.Yield(member, qos.MaxStartWait)
+			p.client.Yield(member, qos.WorkDial)
 			if current := p.node.GetView().GetMember(member.Position()); current != nil { // Its addresses may have changed meanwhile.
 				p.client.Send(current, transport.ClassControl, request, memberrpc.Timeout, func(rpc.Reply) {})
 			}

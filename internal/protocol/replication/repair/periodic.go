@@ -41,7 +41,7 @@ func (s *Service) waitForCongestion() {
 	for s.Runtime.Now().Sub(startedAt) < min(checkDelayFactor*s.Client.GetCongestion(), maxCheckDelay) {
 		sched.Sleep(s.Runtime, MaintenanceInterval)
 	}
-	for s.Runtime.Now().Sub(startedAt) < MaxPostponement && s.Client.IsOverloaded() {
+	for s.Runtime.Now().Sub(startedAt) < MaxPostponement && s.Client.Scheduler.IsOverloaded() {
 		sched.Sleep(s.Runtime, MaintenanceInterval)
 	}
 }

@@ -328,7 +328,7 @@ func (r *repairScheduler) takeUnresolvedKeys(localState *membership.LocalState) 
 // No vote depends on them, so they leave the CPU to the catch-ups of other nodes, and then share their requests.
 func (r *repairScheduler) postponeCompleteCells(now sched.Instant) bool {
 	r.postponedSince = cmp.Or(r.postponedSince, now)
-	if len(r.requested)+len(r.unresolved) == 0 || !r.service.Client.IsOverloaded() || now.Sub(r.postponedSince) >= MaxPostponement {
+	if len(r.requested)+len(r.unresolved) == 0 || !r.service.Client.Scheduler.IsOverloaded() || now.Sub(r.postponedSince) >= MaxPostponement {
 		r.postponedSince = 0
 	}
 	return r.postponedSince != 0

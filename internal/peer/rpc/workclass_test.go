@@ -41,11 +41,11 @@ func TestOnlyBackgroundMethodsYieldAScarceProcessor(t *testing.T) {
 		scheduler.Run(time.Hour, func(runtime sched.Runtime) {
 			network, peer := &promptTransport{}, &identity.Member{}
 			client := NewClient(runtime, network, identity.PublicKey{1})
-			client.SetGovernor(qos.NewGovernor(starvedRuntime{runtime}, qos.Options{}, func() float64 { return 0 }))
+			client.Scheduler.SetDelayMeter(starvedRuntime{runtime})
 			client.Serve(func(identity.PublicKey, transport.Class, transport.Message) transport.Message {
 				return wire.StatusOK.NewReply()
 			})
-			client.governor.Load().YieldBeforeStart(100, qos.MaxStartWait)
+			client.Scheduler.Yield(qos.WorkQuery, 100)
 			sched.Sleep(runtime, time.Second)
 			hasWaited := func(step func()) bool {
 				startedAt := runtime.Now()
@@ -67,19 +67,19 @@ func TestScarceProcessorIsAnOverloadAndDelaysOnlyBackgroundPings(t *testing.T) {
 	scheduler := simsched.New(1)
 	defer scheduler.Close()
 	process := scheduler.NewProcess("node")
-	client, governor := NewClient(process, nil, identity.PublicKey{1}), qos.NewGovernor(starvedRuntime{process}, qos.Options{}, func() float64 { return 0 })
-	client.SetGovernor(governor)
+	client := NewClient(process, nil, identity.PublicKey{1})
+	client.Scheduler.SetDelayMeter(starvedRuntime{process})
 	process.Go(func() {
 		for endsAt := process.Now().Add(time.Minute); process.Now() < endsAt; sched.Sleep(process, time.Millisecond) {
-			governor.YieldBeforeHandler()
+			client.Scheduler.Yield(qos.WorkHandler, 1)
 		}
 	})
 	for _, isScarce := range []bool{true, false} {
 		scheduler.RunFor(50 * time.Second)
 		for class := range transport.ClassCount {
 			delay := client.computeProbeDelay(&peerHealth{}, class, process.Now(), 0)
-			if isDelayed := isScarce && class > transport.ClassWrite; (delay > scarcePollDelay) != isDelayed || client.IsOverloaded() != isScarce {
-				t.Errorf("scarce %t: class %d is pinged after %v, and IsOverloaded is %t", isScarce, class, delay, client.IsOverloaded())
+			if isDelayed := isScarce && class > transport.ClassWrite; (delay > scarcePollDelay) != isDelayed || client.Scheduler.IsOverloaded() != isScarce {
+				t.Errorf("scarce %t: class %d is pinged after %v, and IsOverloaded is %t", isScarce, class, delay, client.Scheduler.IsOverloaded())
 			}
 		}
 	}
