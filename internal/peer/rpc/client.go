@@ -298,6 +298,9 @@ func (c *Client) call(peer *identity.Member, health *peerHealth, class transport
 			}
 		}
 		c.mutex.Unlock()
+		if err != nil {
+			c.Scheduler.NoteFailedCall()
+		}
 		done(Reply{Peer: peer, Message: message, Elapsed: now.Sub(sentAt), Err: err})
 	})
 }

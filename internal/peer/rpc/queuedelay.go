@@ -16,6 +16,8 @@ const (
 	// GetRetryDelay is retryDelayFactor times the congestion, and at most maxRetryDelay.
 	retryDelayFactor = 8
 	maxRetryDelay    = 20 * time.Second
+	// A call waits for a processor about wakeUpCount times, at both ends.
+	wakeUpCount = 4
 	// A delay is short up to toleratedQueueDelay, or 1/shortDelayDivisor of the smoothed one. After minStreakCount short ones in a row,
 	// and no other for minStreakDuration, the smoothed delay falls to the longest of them.
 	shortDelayDivisor = 4
@@ -179,5 +181,11 @@ func (c *Client) GetRetryDelay() time.Duration {
 
 // computeRetryDelay requires the mutex.
 func (c *Client) computeRetryDelay() time.Duration {
-	return min(retryDelayFactor*c.computeCongestion(), maxRetryDelay)
+	return min(retryDelayFactor*max(c.estimateQueueDelay()-toleratedQueueDelay, 0), maxRetryDelay)
+}
+
+// estimateQueueDelay returns the smoothed delay of pings and heartbeats, or what this node's own wait for a processor adds to one if that is more.
+// The former misses an overload that began before the first sample of each peer, as at a start. The caller holds the mutex.
+func (c *Client) estimateQueueDelay() time.Duration {
+	return max(c.queueDelay, wakeUpCount*c.Scheduler.GetSchedulingDelay())
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
@@ -42,7 +43,7 @@ func TestGetCongestion(t *testing.T) {
 func TestTimeoutsDelayRetriesOnlyIfThePeerIsSending(t *testing.T) {
 	const sentAt = sched.Instant(time.Hour)
 	for lastRequestAt, expected := range map[sched.Instant]bool{sentAt - 1: false, sentAt + 1: true} {
-		var client Client
+		client := NewClient(sched.System{}, nil, identity.PublicKey{})
 		for range 64 {
 			client.sampleTimeout(&peerHealth{lastRequestAt: lastRequestAt}, sentAt, sentAt.Add(minPingTimeout))
 		}

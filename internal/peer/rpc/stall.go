@@ -36,6 +36,15 @@ func (c *Client) isOverdue(health *peerHealth, now sched.Instant) bool {
 	return health.unansweredSince == 1 || health.unansweredSince != 0 && now.Sub(health.unansweredSince) > c.getStallTimeout(health)
 }
 
+// getStallExtension returns how much longer a caller of class waits for a ping. A client's request goes to another member instead,
+// but a background request would only be repeated, on processors that are scarce already.
+func (c *Client) getStallExtension(class transport.Class) time.Duration {
+	if class <= transport.ClassWrite {
+		return 0
+	}
+	return min(4*wakeUpCount*c.Scheduler.GetSchedulingDelay(), maxRetryDelay)
+}
+
 // isTransferring reports whether a large message to or from peer has advanced within interval. A ping can wait behind its bytes.
 func (c *Client) isTransferring(peer *identity.Member, interval time.Duration) bool {
 	reporter, isSupported := c.transport.(transport.ProgressReporter)
@@ -58,10 +67,13 @@ func (c *Client) computeProbeDelay(health *peerHealth, class transport.Class, no
 		delay = max(delay, min(now.Sub(health.waitingSince)/silenceDivisor, minPingTimeout))
 	}
 	delay = min(delay, maxProbeDelay)
-	if class != transport.ClassRead && class != transport.ClassWrite {
+	switch class {
+	case transport.ClassRead, transport.ClassWrite: // Otherwise every request of a congested node would be followed by a ping.
+		delay += min(retryDelayFactor*c.computeCongestion(), maxRetryDelay) / 2
+	case transport.ClassControl:
 		delay += min(retryDelayFactor*c.queueDelay, maxRetryDelay)
-	} else {
-		delay += c.computeRetryDelay() / 2 // Otherwise every request of a congested node would be followed by a ping.
+	default:
+		delay += min(retryDelayFactor*c.estimateQueueDelay(), maxRetryDelay)
 	}
 	if class > transport.ClassWrite && c.slowReplies.areMostSlow(now) {
 		delay += overloadRetryDelay
@@ -133,7 +145,7 @@ func (c *Client) CheckHealth(peer *identity.Member, class transport.Class, waiti
 		now := c.runtime.Now()
 		if health.unansweredSince != 0 {
 			result.Delay = max(result.Delay, now.Sub(health.unansweredSince))
-			result.IsStalled = c.isOverdue(health, now)
+			result.IsStalled = c.isOverdue(health, now.Add(-c.getStallExtension(class)))
 		}
 		sendProbe = c.startProbe(peer, health, class, now, waitingSince)
 	}

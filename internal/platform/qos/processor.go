@@ -116,9 +116,8 @@ func (p *processorBudget) admitSteps(index laneIndex, stepCount float64, timeout
 		p.startInterval()
 	}
 	if lane.credit > 0 || timeout <= 0 {
-		if lane.spendSteps(stepCount); !p.isSampling && p.needsSample() {
-			p.isSampling = true
-			p.runtime.Go(p.runSampler)
+		if lane.spendSteps(stepCount); p.needsSample() {
+			p.startSampler()
 		}
 		p.mutex.Unlock()
 		return
@@ -160,6 +159,23 @@ func (p *processorBudget) isLimited() bool { return !math.IsInf(p.window, 1) }
 // needsSample is true whenever a lane lacks credit, because only a sample grants more. The caller holds mutex.
 func (p *processorBudget) needsSample() bool {
 	return slices.ContainsFunc(p.lanes[:], func(lane stepLane) bool { return lane.credit <= 0 || lane.spentCount >= minSampledStepCount })
+}
+
+// requestSamples starts the sampler, whatever the steps so far.
+func (p *processorBudget) requestSamples() {
+	if p.meter != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.startSampler()
+	}
+}
+
+// startSampler requires mutex.
+func (p *processorBudget) startSampler() {
+	if !p.isSampling {
+		p.isSampling = true
+		p.runtime.Go(p.runSampler)
+	}
 }
 
 func (p *processorBudget) runSampler() {

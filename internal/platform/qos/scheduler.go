@@ -35,6 +35,13 @@ func (s *Scheduler) GetLoad() time.Duration {
 // IsOverloaded reports a positive load. Work that can wait then does.
 func (s *Scheduler) IsOverloaded() bool { return s.GetLoad() > 0 }
 
+// GetSchedulingDelay returns how long tasks wait for a processor while IsProcessorScarce, and otherwise zero. It takes no lock.
+func (s *Scheduler) GetSchedulingDelay() time.Duration { return s.processor.getScarceDelay() }
+
+// NoteFailedCall samples the scheduling delay, which an idle node does not. The cause may be scarce processors, which each retry makes scarcer.
+// It never blocks.
+func (s *Scheduler) NoteFailedCall() { s.processor.requestSamples() }
+
 // IsProcessorScarce reports that tasks still wait for a processor although background work is near its least rate. It never blocks.
 func (s *Scheduler) IsProcessorScarce() bool { return s.processor.getScarceDelay() > 0 }
 
