@@ -40,6 +40,8 @@ type Result struct {
 type pendingQuery struct {
 	query   wire.SummaryQuery
 	deliver func(Result)
+	// isCanceled may be nil.
+	isCanceled *atomic.Bool
 }
 
 // Batcher sends the concurrent queries for one member in one request.
@@ -85,20 +87,25 @@ func (b *Batcher) GetExchangedBytes() int64 { return b.exchangedBytes.Load() }
 
 // Request queues query, and calls deliver exactly once, in another task. Neither may block.
 func (b *Batcher) Request(member *identity.Member, query wire.SummaryQuery, deliver func(Result)) {
+	b.RequestUnlessCanceled(member, query, nil, deliver)
+}
+
+// RequestUnlessCanceled is Request, but drops query without a call of deliver if isCanceled is set while it is queued.
+func (b *Batcher) RequestUnlessCanceled(member *identity.Member, query wire.SummaryQuery, isCanceled *atomic.Bool, deliver func(Result)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.pending == nil {
 		b.pending = map[*identity.Member][]pendingQuery{}
 	}
 	queries, isSending := b.pending[member]
-	if b.pending[member] = append(queries, pendingQuery{query, deliver}); !isSending {
+	if b.pending[member] = append(queries, pendingQuery{query, deliver, isCanceled}); !isSending {
 		b.Runtime.Go(func() { b.sendQueries(member) })
 	}
 }
 
 // RequestImmediately is Request without a shared message. A client's read must not wait behind comparisons.
 func (b *Batcher) RequestImmediately(member *identity.Member, query wire.SummaryQuery, deliver func(Result)) {
-	b.Runtime.Go(func() { b.sendBatch(member, []pendingQuery{{query, deliver}}) })
+	b.Runtime.Go(func() { b.sendBatch(member, []pendingQuery{{query: query, deliver: deliver}}) })
 }
 
 // sendQueries runs for as long as pending has member.
@@ -109,7 +116,12 @@ func (b *Batcher) sendQueries(member *identity.Member) {
 			return
 		}
 		release, replied := b.AdmitRequest(member, func() int { return b.countQueries(member) }), b.Runtime.NewSignal()
-		for batch := range slices.Chunk(b.takeQueries(member), wire.MaxQueryCount) {
+		queries := b.takeQueries(member)
+		if len(queries) == 0 {
+			release()
+			continue
+		}
+		for batch := range slices.Chunk(queries, wire.MaxQueryCount) {
 			b.Runtime.Go(func() {
 				b.sendBatch(member, batch)
 				release()
@@ -136,13 +148,13 @@ func (b *Batcher) countQueries(member *identity.Member) int {
 	return len(b.pending[member])
 }
 
-// takeQueries empties the queue of member.
+// takeQueries empties the queue of member, and returns its queries that are not canceled.
 func (b *Batcher) takeQueries(member *identity.Member) []pendingQuery {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	queries := b.pending[member]
 	b.pending[member] = nil
-	return queries
+	return slices.DeleteFunc(queries, func(pending pendingQuery) bool { return pending.isCanceled != nil && pending.isCanceled.Load() })
 }
 
 func (b *Batcher) sendBatch(member *identity.Member, batch []pendingQuery) {

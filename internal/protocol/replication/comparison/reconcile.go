@@ -3,6 +3,7 @@ package comparison
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/cellreport"
@@ -285,10 +286,12 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 		results.Push(c.newSourceAnswer(result.Reply.Peer, result))
 	}
 	var pending []*identity.Member
+	var isFinished atomic.Bool // In an overload, the queries of the members that the verdict did without may still be queued.
+	defer isFinished.Store(true)
 	sendQueries := func(candidates []*identity.Member) {
 		unasked := c.listUnasked(candidates)
 		for _, member := range unasked {
-			s.Summaries.Request(member, query, deliver)
+			s.Summaries.RequestUnlessCanceled(member, query, &isFinished, deliver)
 		}
 		c.asked, pending = append(c.asked, unasked...), append(pending, unasked...)
 	}
@@ -369,8 +372,8 @@ func (c *comparison) getReplyTimeout(outcome voting.Outcome, pending []*identity
 	switch {
 	case len(pending) == 0 || c.isCopy && outcome == voting.OutcomeComplete || !isDecided && !c.isGroupCurrent():
 		return 0
-	case !isDecided:
-		return summary.Timeout
+	case !isDecided: // Each request has its own timeout, which starts when it leaves this node's queue.
+		return sched.Forever
 	case c.service.Client.CountResponsive(pending) == 0:
 		return 0
 	}
