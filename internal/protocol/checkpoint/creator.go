@@ -140,6 +140,9 @@ func (c *creator) listDueCoverage(localState *membership.LocalState, keys record
 	resolved, markers := localState.Ledger.ListResolvedKeys(), localState.ListMarkers()
 	outdated := localState.Ledger.ListKeys(voting.StateComplete).Subtract(resolved)
 	for _, bounds := range splitAtRings(keys, localState.Ring.GetRingCount()) {
+		if !resolved.Overlaps(bounds) && !outdated.Overlaps(bounds) { // As for most rings during a catch-up.
+			continue
+		}
 		nearby := localState.ListDepartedTenures(bounds, 0)
 		// The members near the ends of bounds include those near each of its cells.
 		tenures, isSettled := slices.Concat(nearby, markers, localState.ListActivations(bounds, 0)), resolved.Covers(bounds)
