@@ -25,6 +25,9 @@ const (
 	firstProbeInterval = 500 * time.Millisecond
 	probeInterval      = 5 * time.Second
 	probeTimeout       = 4 * time.Second
+	// While processors are scarce, a round waits for a further probeLoadFactor times the scheduling delay, up to maxProbeDelay.
+	probeLoadFactor = 128
+	maxProbeDelay   = 25 * time.Second
 	// interimReportLifetime is short, because a neighbor counts the copies that a report lacks as missing until its next probe.
 	interimReportLifetime = time.Second
 )
@@ -40,6 +43,7 @@ func (s *Service) runProbes() {
 			s.trackCells(view)
 		}
 		s.probeNeighbors(&snapshot)
+		nextRoundAt = nextRoundAt.Add(min(probeLoadFactor*s.Client.Scheduler.GetSchedulingDelay(), maxProbeDelay))
 		logged = s.logChanges(s.GetStatus(), logged)
 		sched.Sleep(s.Runtime, nextRoundAt.Sub(s.Runtime.Now()))
 	}
@@ -71,7 +75,7 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 	if followUpCount := len(positions) - 2*health.RoutineProbeCount; followUpCount > 0 && followUpLimit > 0 {
 		s.Client.Retries.ChargeCalls(s.Runtime.Now(), min(followUpCount, followUpLimit))
 	}
-	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout), view.GetMembers(positions)
+	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout+s.Client.GetRetryDelay()), view.GetMembers(positions)
 	fanout.Quorum = len(members)
 	for _, member := range members {
 		fanout.Send(member, wire.MethodProbe.NewRequest())
