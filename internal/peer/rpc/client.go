@@ -99,8 +99,6 @@ type peerHealth struct {
 type Client struct {
 	// Scheduler admits the background work of the whole node. The client tells it the delay of the peers.
 	Scheduler *qos.Scheduler
-	// Retries is the budget of the whole node.
-	Retries RetryBudget
 
 	runtime   sched.Runtime
 	transport transport.Transport
@@ -144,7 +142,6 @@ type Client struct {
 func NewClient(runtime sched.Runtime, network transport.Transport, self identity.PublicKey) *Client {
 	c := &Client{runtime: runtime, transport: network, self: self, peers: map[identity.PublicKey]*peerHealth{}}
 	c.Scheduler = qos.NewScheduler(runtime, c.getPeerDelay)
-	c.Retries.getSpacing = c.getRetrySpacing
 	return c
 }
 

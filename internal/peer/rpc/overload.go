@@ -11,8 +11,8 @@ const (
 	slowReplyDelay = 500 * time.Millisecond
 	// slowReplyLifetime ends an overload of which the node, having postponed its requests, gets no further sample.
 	slowReplyLifetime = 10 * time.Second
-	// While most replies are slow, retries are overloadRetryDelay apart, and background requests wait that much longer for a ping.
-	overloadRetryDelay = 4 * time.Second
+	// While most replies are slow, background requests wait overloadProbeDelay longer for a ping.
+	overloadProbeDelay = 4 * time.Second
 )
 
 // slowReplyMeter notices an overload that pings miss. Their handlers sync nothing, and a kernel runs a process
@@ -48,14 +48,4 @@ func (c *Client) getPeerDelay() time.Duration {
 		return max(c.computeCongestion(), slowReplyDelay)
 	}
 	return c.computeCongestion()
-}
-
-// getRetrySpacing returns the least time between two retries that draw on the budget.
-func (c *Client) getRetrySpacing() time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.slowReplies.areMostSlow(c.runtime.Now()) {
-		return max(c.computeRetryDelay(), overloadRetryDelay)
-	}
-	return c.computeRetryDelay()
 }

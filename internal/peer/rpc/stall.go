@@ -76,7 +76,7 @@ func (c *Client) computeProbeDelay(health *peerHealth, class transport.Class, no
 		delay += min(retryDelayFactor*c.estimateQueueDelay(), maxRetryDelay)
 	}
 	if class > transport.ClassWrite && c.slowReplies.areMostSlow(now) {
-		delay += overloadRetryDelay
+		delay += overloadProbeDelay
 	}
 	if class > transport.ClassWrite {
 		delay += c.GetPollDelay()

@@ -14,6 +14,7 @@ type Scheduler struct {
 	// getPeerDelay returns by how much queues delay the replies of most peers.
 	getPeerDelay func() time.Duration
 	processor    *processorBudget
+	retries      retryBucket
 }
 
 // NewScheduler returns a scheduler whose load includes the result of getPeerDelay, which must not call the scheduler.

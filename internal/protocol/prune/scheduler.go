@@ -98,7 +98,7 @@ func (s *scheduler) run() {
 		if now < s.pausedUntil {
 			timeout = idleScanInterval
 		} else if !s.isHeld() {
-			isBetweenAudits := len(s.cells) > 0 && s.runningCount == 0 && s.service.Client.Retries.GetDelay(now) == 0
+			isBetweenAudits := len(s.cells) > 0 && s.runningCount == 0 && s.service.Client.Scheduler.GetRetryDelay() == 0
 			if view != s.scannedView || isBetweenAudits || now.Sub(s.scannedAt) >= idleScanInterval {
 				s.findCells(view)
 				s.scannedView, s.scannedAt = view, now
@@ -239,7 +239,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	if state.wait.listPending(now) != nil {
 		return state.wait.deadline.Sub(now)
 	}
-	if delay := service.Client.Retries.GetDelay(now); delay > 0 && state.isFailing() && !state.wait.isFulfilled() {
+	if delay := service.Client.Scheduler.GetRetryDelay(); delay > 0 && state.isFailing() && !state.wait.isFulfilled() {
 		return delay
 	}
 	roundTimeout := service.getRoundTimeout()
@@ -272,7 +272,7 @@ func (s *scheduler) startBatch(view *membership.View, state *cellState, now sche
 	case !state.isSmall:
 		s.startSurvey(state, surveyed, keys, byteCount)
 		if state.isFailing() {
-			service.Client.Retries.ChargeCalls(now, surveyCallCount)
+			service.Client.Scheduler.ChargeRetries(surveyCallCount)
 		}
 	case smallAuditDelay > 0:
 		return smallAuditDelay
@@ -328,7 +328,7 @@ func (s *scheduler) applySurvey(state *cellState, surveyed *survey) {
 		return
 	}
 	if state.unavailableSince != 0 && !state.needsInventory {
-		service.Client.Retries.RefundCalls(2 * surveyCallCount)
+		service.Client.Scheduler.RefundRetries(2 * surveyCallCount)
 	}
 	state.unavailableSince, state.wait = 0, cellWait{}
 	if now < state.retryAt {
@@ -470,11 +470,11 @@ func (s *scheduler) finishAudit(state *cellState, finished *audit, result auditR
 		s.window.removeAudit(finished, s.service.Runtime.Now(), result.deletedCount > 0)
 		s.lateMembers.addResults(s.service.Runtime.Now(), result.provers)
 	}
-	switch now := s.service.Runtime.Now(); {
+	switch {
 	case result.deletedCount > 0 && state.isBlocked():
-		s.service.Client.Retries.RefundCalls(refundedCallCount)
+		s.service.Client.Scheduler.RefundRetries(refundedCallCount)
 	case result.deletedCount == 0 && (result.isGroupFailed || result.hasWastedReads):
-		s.service.Client.Retries.ChargeCalls(now, auditCallCount)
+		s.service.Client.Scheduler.ChargeRetries(auditCallCount)
 	}
 	if finished.survey.isSkipped && result.lacksProvers() {
 		state.applyRefusals(s.service.Runtime.Now(), record.Span(finished.registration.keys...), result)

@@ -126,7 +126,7 @@ func TestTinyCellIsPrunedOnceASixthProverIsReady(t *testing.T) {
 				t.Fatalf("blockedCells = %+v, expected one with 2 members", pruner.blockedCells)
 			}
 			n.scheduler.RunFor(10 * time.Second)
-			pruner.process.Go(func() { pruner.Client.Retries.ChargeCalls(pruner.Runtime.Now(), 1000) })
+			pruner.process.Go(func() { pruner.Client.Scheduler.ChargeRetries(1000) })
 			testCase.unblock(n.nodes[0])
 			// The member's reply takes half a round trip, and the survey and the challenge one each.
 			n.waitForSurplus(0, 3*roundTrip)

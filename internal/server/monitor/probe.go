@@ -67,13 +67,13 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 	s.tracker.SetOwnProblems(listProblemCodes(snapshot.Status.Problems))
 	s.tracker.IsCatchingUp = snapshot.IsCatchingUp
 	s.tracker.StallRoundCount = health.CountStallRounds(view.ActiveCount, s.Network.DepartureTimeout(), probeInterval)
-	followUpLimit := s.Client.Retries.CountOptionalCalls(s.Runtime.Now())
+	followUpLimit := s.Client.Scheduler.CountOptionalCalls()
 	positions := s.tracker.StartRound(held, followUpLimit, func(position placement.Position) health.Contact {
 		return s.getContact(view.GetMember(position))
 	})
 	s.mutex.Unlock()
 	if followUpCount := len(positions) - 2*health.RoutineProbeCount; followUpCount > 0 && followUpLimit > 0 {
-		s.Client.Retries.ChargeCalls(s.Runtime.Now(), min(followUpCount, followUpLimit))
+		s.Client.Scheduler.ChargeRetries(min(followUpCount, followUpLimit))
 	}
 	fanout, members := s.Client.NewFanout(transport.ClassControl, probeTimeout+s.Client.GetRetryDelay()), view.GetMembers(positions)
 	fanout.Quorum = len(members)

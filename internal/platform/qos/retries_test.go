@@ -1,10 +1,8 @@
-package rpc
+package qos
 
 import (
 	"testing"
 	"time"
-
-	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 func TestRetryBudget(t *testing.T) {
@@ -23,11 +21,13 @@ func TestRetryBudget(t *testing.T) {
 		{"a success refills it", retryBurstCount, reservedCount + 3, 0, 0, 0, 3},
 		{"a congestion spaces retries", 1, 0, 3 * time.Second, time.Second, 2 * time.Second, 0},
 	} {
-		budget, now := RetryBudget{getSpacing: func() time.Duration { return testCase.spacing }}, sched.Instant(time.Hour)
-		budget.ChargeCalls(now, testCase.chargedCount)
-		budget.RefundCalls(testCase.refundedCount)
-		now = now.Add(testCase.elapsed)
-		if delay, count := budget.GetDelay(now), budget.CountOptionalCalls(now); delay != testCase.expectedDelay || count != testCase.expectedOptionalCount {
+		g := newTestGovernor(t, 0)
+		g.work.getPeerDelay = func() time.Duration { return testCase.spacing / retrySpacingFactor }
+		g.scheduler.RunFor(time.Hour)
+		g.work.ChargeRetries(testCase.chargedCount)
+		g.work.RefundRetries(testCase.refundedCount)
+		g.scheduler.RunFor(testCase.elapsed)
+		if delay, count := g.work.GetRetryDelay(), g.work.CountOptionalCalls(); delay != testCase.expectedDelay || count != testCase.expectedOptionalCount {
 			t.Errorf("%s: delay = %v with %d optional calls, expected %v and %d", testCase.name, delay, count, testCase.expectedDelay, testCase.expectedOptionalCount)
 		}
 	}
