@@ -19,6 +19,13 @@ const (
 	WorkDial
 	// WorkQuery is a request for summaries.
 	WorkQuery
+	// A cell that differs holds a slot of a transfer class, which bounds the lists in memory. The classes are separate, so that no copy of hours
+	// delays a catch-up or a record at risk. WorkSmallTransfer is for a cell that lacks few records.
+	WorkSmallTransfer
+	// WorkUrgentTransfer is for a cell that the node cannot vote in, or that has few copies.
+	WorkUrgentTransfer
+	// WorkBulkTransfer is for any other cell.
+	WorkBulkTransfer
 	workClassCount
 )
 
@@ -31,11 +38,16 @@ const (
 	maxJobWait    = time.Second
 )
 
+// maxCellCount covers all cells of a node on 32 rings.
+const maxCellCount = 512
+
 // classPolicy is how the work of one class waits. With the zero value it never does.
 type classPolicy struct {
 	// maxYield bounds the wait for credit in lane.
 	maxYield time.Duration
 	lane     laneIndex
+	// slotCount bounds the running work that Scheduler.Admit has admitted.
+	slotCount int
 }
 
 var policies = [workClassCount]classPolicy{
@@ -44,4 +56,8 @@ var policies = [workClassCount]classPolicy{
 	WorkPush:     {maxYield: maxStartWait},
 	WorkDial:     {maxYield: maxStartWait},
 	WorkQuery:    {maxYield: maxStartWait},
+
+	WorkSmallTransfer:  {slotCount: maxCellCount},
+	WorkUrgentTransfer: {slotCount: 12},
+	WorkBulkTransfer:   {slotCount: 12},
 }

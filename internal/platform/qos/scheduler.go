@@ -15,12 +15,16 @@ type Scheduler struct {
 	getPeerDelay func() time.Duration
 	processor    *processorBudget
 	retries      retryBucket
+	queues       [workClassCount]slotQueue
 }
 
 // NewScheduler returns a scheduler whose load includes the result of getPeerDelay, which must not call the scheduler.
 // It does not limit the use of the processor until SetDelayMeter.
 func NewScheduler(runtime sched.Runtime, getPeerDelay func() time.Duration) *Scheduler {
 	s := &Scheduler{runtime: runtime, getPeerDelay: getPeerDelay, processor: newProcessorBudget(runtime)}
+	for class := range s.queues {
+		s.queues[class].scheduler, s.queues[class].policy = s, &policies[class]
+	}
 	return s
 }
 

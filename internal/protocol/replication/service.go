@@ -121,7 +121,7 @@ func New(dependencies Config) *Service {
 		Governor: config.Governor, Alarms: s.alarms, CapacityBytes: config.CapacityBytes,
 	}}
 	s.Comparisons = comparison.New(comparison.Config{
-		Runtime: runtime, Network: config.Network, Client: config.Client, Membership: config.Membership, Store: config.Store,
+		Runtime: runtime, Network: config.Network, Client: config.Client, Scheduler: config.Client.Scheduler, Membership: config.Membership, Store: config.Store,
 		Alarms: s.alarms, Intake: s.Intake, Replacer: s.Replacer, Summaries: summaries, Unfetchable: unfetchable,
 		Checkpoints: config.Checkpoints, Listings: config.Listings, RequestComparison: triggers.RequestComparison, NewGroupProbe: triggers.NewGroupProbe,
 	})

@@ -170,25 +170,6 @@ func TestConcurrentQueriesShareARequestPerMember(t *testing.T) {
 	})
 }
 
-func TestSlotPoolServesTheLowestRankFirst(t *testing.T) {
-	runSimulatedTask(t, func(runtime sched.Runtime) {
-		pool := &slotPool{runtime: runtime, freeCount: 1}
-		release := pool.acquire(9)
-		var order []int
-		for index, rank := range []int{5, 3, 5, 1, 3} {
-			runtime.Go(func() {
-				defer pool.acquire(rank)()
-				order = append(order, index)
-			})
-			sched.Sleep(runtime, time.Second)
-		}
-		release()
-		if sched.Sleep(runtime, time.Second); !slices.Equal(order, []int{3, 1, 4, 0, 2}) || pool.freeCount != 1 {
-			t.Errorf("the waiters ran in the order %v and left %d slots, expected [3 1 4 0 2] and 1", order, pool.freeCount)
-		}
-	})
-}
-
 func TestHintsStayBoundedAndWithinTheirRings(t *testing.T) {
 	const ringCount, maxCount = 32, 16
 	random := rand.New(rand.NewPCG(1, 2))

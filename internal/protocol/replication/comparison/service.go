@@ -14,6 +14,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/protocol/replica"
@@ -29,6 +30,7 @@ type Config struct {
 	Runtime     sched.Runtime
 	Network     *identity.Network
 	Client      *rpc.Client
+	Scheduler   *qos.Scheduler
 	Membership  *membership.Service
 	Store       *replica.GatedStore
 	Alarms      *alarm.Set
@@ -51,7 +53,6 @@ type Service struct {
 
 	shortage    spaceShortage
 	admission   *admissionWindow
-	slots       transferSlots
 	attempts    attemptTable
 	agreements  agreementTable
 	differences differenceSet
@@ -62,7 +63,7 @@ type Service struct {
 // New returns a service that has compared nothing.
 func New(config Config) *Service {
 	return &Service{
-		Config: &config, summarizer: newSummarizer(config.Store), slots: newTransferSlots(config.Runtime),
+		Config: &config, summarizer: newSummarizer(config.Store),
 		admission: &admissionWindow{runtime: config.Runtime, getCongestion: config.Client.GetCongestion},
 	}
 }
