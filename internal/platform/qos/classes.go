@@ -19,6 +19,9 @@ const (
 	WorkDial
 	// WorkQuery is a request for summaries.
 	WorkQuery
+	// WorkComparison is the comparison of one cell. A change of the view has every node ask about hundreds of cells at once. Without a limit,
+	// heartbeats wait behind those requests, leases lapse, and each lapse needs hundreds of further comparisons.
+	WorkComparison
 	// A cell that differs holds a slot of a transfer class, which bounds the lists in memory. The classes are separate, so that no copy of hours
 	// delays a catch-up or a record at risk. WorkSmallTransfer is for a cell that lacks few records.
 	WorkSmallTransfer
@@ -48,6 +51,12 @@ type classPolicy struct {
 	lane     laneIndex
 	// slotCount bounds the running work that Scheduler.Admit has admitted.
 	slotCount int
+	// overloadSlotCount, unless zero, replaces slotCount during an overload.
+	overloadSlotCount int
+	// maxSlotDuration, unless zero, bounds the time for which work counts, so that a long transfer or a slow member delays no other for longer.
+	maxSlotDuration time.Duration
+	// isBatched refills the slots only once half of them are free, because only work that starts together shares its requests.
+	isBatched bool
 }
 
 var policies = [workClassCount]classPolicy{
@@ -57,6 +66,8 @@ var policies = [workClassCount]classPolicy{
 	WorkDial:     {maxYield: maxStartWait},
 	WorkQuery:    {maxYield: maxStartWait},
 
+	// 64 are few enough to finish before the next change of the view, and enough to share requests.
+	WorkComparison:     {slotCount: maxCellCount, overloadSlotCount: 64, maxSlotDuration: 4 * time.Second, isBatched: true},
 	WorkSmallTransfer:  {slotCount: maxCellCount},
 	WorkUrgentTransfer: {slotCount: 12},
 	WorkBulkTransfer:   {slotCount: 12},

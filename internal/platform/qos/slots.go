@@ -3,6 +3,7 @@ package qos
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
@@ -25,7 +26,8 @@ func (s *Scheduler) Admit(work Work) (release func()) {
 // admission is one Work in a slotQueue.
 type admission struct {
 	Work
-	granted sched.Signal
+	granted    sched.Signal
+	admittedAt sched.Instant
 }
 
 // slotQueue has the running and the waiting work of one class.
@@ -36,6 +38,7 @@ type slotQueue struct {
 	mutex sync.Mutex // protects the fields below
 	// admitted is in the order of admission, and waiting in the order of Work.Rank.
 	admitted, waiting []*admission
+	isExpiring        bool
 }
 
 func (q *slotQueue) add(added *admission) {
@@ -45,6 +48,10 @@ func (q *slotQueue) add(added *admission) {
 	if q.waiting = slices.Insert(q.waiting, index, added); index == 0 {
 		q.admitWaiting()
 	}
+	if len(q.waiting) > 0 && q.policy.maxSlotDuration > 0 && !q.isExpiring {
+		q.isExpiring = true
+		q.scheduler.runtime.Go(q.expireAdmissions)
+	}
 }
 
 func (q *slotQueue) release(finished *admission) {
@@ -53,14 +60,49 @@ func (q *slotQueue) release(finished *admission) {
 	if index := slices.Index(q.admitted, finished); index >= 0 {
 		q.admitted = slices.Delete(q.admitted, index, index+1)
 	}
-	q.admitWaiting()
+	q.admitAfterRelease()
+}
+
+// getLimit requires mutex.
+func (q *slotQueue) getLimit() int {
+	if q.policy.overloadSlotCount > 0 && q.scheduler.IsOverloaded() {
+		return q.policy.overloadSlotCount
+	}
+	return q.policy.slotCount
 }
 
 // admitWaiting fills the free slots. The caller holds mutex.
 func (q *slotQueue) admitWaiting() {
-	for len(q.waiting) > 0 && len(q.admitted) < q.policy.slotCount {
+	for len(q.waiting) > 0 && len(q.admitted) < q.getLimit() {
 		next := q.waiting[0]
-		q.waiting, q.admitted = q.waiting[1:], append(q.admitted, next)
+		q.waiting, q.admitted, next.admittedAt = q.waiting[1:], append(q.admitted, next), q.scheduler.runtime.Now()
 		next.granted.Notify()
 	}
+}
+
+// admitAfterRelease requires mutex.
+func (q *slotQueue) admitAfterRelease() {
+	if !q.policy.isBatched || len(q.admitted) <= q.getLimit()/2 {
+		q.admitWaiting()
+	}
+}
+
+// expireAdmissions applies maxSlotDuration for as long as any work waits.
+func (q *slotQueue) expireAdmissions() {
+	for delay := q.dropExpired(); delay > 0; delay = q.dropExpired() {
+		sched.Sleep(q.scheduler.runtime, delay)
+	}
+}
+
+// dropExpired returns the time until the next admission expires, or zero if no work waits.
+func (q *slotQueue) dropExpired() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := q.scheduler.runtime.Now()
+	q.admitted = slices.DeleteFunc(q.admitted, func(running *admission) bool { return now.Sub(running.admittedAt) >= q.policy.maxSlotDuration })
+	q.admitAfterRelease()
+	if q.isExpiring = len(q.waiting) > 0; !q.isExpiring {
+		return 0
+	}
+	return q.admitted[0].admittedAt.Add(q.policy.maxSlotDuration).Sub(now)
 }

@@ -1,6 +1,7 @@
 package qos
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -36,5 +37,43 @@ func TestLowestRankIsAdmittedFirst(t *testing.T) {
 	})
 	if expected := []int{3, 1, 4, 0, 2}; !slices.Equal(order, expected) {
 		t.Errorf("the waiters ran in the order %v, expected %v", order, expected)
+	}
+}
+
+func TestComparisonsFollowTheLoad(t *testing.T) {
+	// startCounts has the number of comparisons of a rank that start in each second.
+	type startCounts map[int]map[time.Duration]int
+	for _, testCase := range []struct {
+		name           string
+		load, duration time.Duration
+		expected       startCounts
+	}{
+		{"all cells start at once without a load", 0, time.Second, startCounts{0: {0: 300}, 2: {0: 200}}},
+		{"a load narrows the window", time.Millisecond, time.Second, startCounts{0: {0: 64, 1: 64, 2: 2}}},
+		{"high ranks go last", time.Minute, time.Second, startCounts{2: {0: 64, 2: 61, 3: 1}, 1: {2: 3}, 0: {1: 64}}},
+		{"long transfers stop counting", time.Minute, time.Minute, startCounts{0: {0: 64, 4: 64, 8: 1}}},
+	} {
+		actual := startCounts{0: {}, 1: {}, 2: {}}
+		runScheduler(t, testCase.load, func(s *Scheduler) {
+			runtime, startedAt := s.runtime, s.runtime.Now()
+			for _, rank := range []int{2, 1, 0} {
+				for _, count := range testCase.expected[rank] {
+					for range count {
+						runtime.Go(func() {
+							defer s.Admit(Work{Class: WorkComparison, Rank: rank})()
+							actual[rank][runtime.Now().Sub(startedAt)/time.Second]++
+							sched.Sleep(runtime, testCase.duration)
+						})
+					}
+				}
+				sched.Sleep(runtime, 10*time.Millisecond)
+			}
+			sched.Sleep(runtime, 10*time.Minute)
+		})
+		for rank, expected := range testCase.expected {
+			if !maps.Equal(actual[rank], expected) {
+				t.Errorf("%s: comparisons of rank %d per second = %d, expected %d", testCase.name, rank, actual[rank], expected)
+			}
+		}
 	}
 }

@@ -105,7 +105,7 @@ func (s *Service) CompareCell(cell placement.Cell, sample []*identity.Member, no
 	if s.isBlockedBySpace(cell) {
 		return false
 	}
-	defer s.admission.admitComparison(s.Membership.GetLocalState().Ledger.GetState(cell.Range))()
+	defer s.admitComparison(s.Membership.GetLocalState().Ledger.GetState(cell.Range))()
 	c := s.newComparison(cell, transport.ClassRepair)
 	if c == nil {
 		return false
@@ -134,7 +134,7 @@ const (
 // CopyCell fetches a cell that the node is about to take over. Any number of calls may run at a time.
 // sample is nil, or the members to ask first.
 func (s *Service) CopyCell(cell placement.Cell, sample []*identity.Member) CopyResult {
-	defer s.admission.admitComparison(voting.StateOutside)()
+	defer s.admitComparison(voting.StateOutside)()
 	c := s.newComparison(cell, transport.ClassHandoff)
 	if c == nil {
 		return CopyFailed

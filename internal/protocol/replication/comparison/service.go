@@ -52,7 +52,6 @@ type Service struct {
 	*summarizer
 
 	shortage    spaceShortage
-	admission   *admissionWindow
 	attempts    attemptTable
 	agreements  agreementTable
 	differences differenceSet
@@ -62,10 +61,7 @@ type Service struct {
 
 // New returns a service that has compared nothing.
 func New(config Config) *Service {
-	return &Service{
-		Config: &config, summarizer: newSummarizer(config.Store),
-		admission: &admissionWindow{runtime: config.Runtime, getCongestion: config.Client.GetCongestion},
-	}
+	return &Service{Config: &config, summarizer: newSummarizer(config.Store)}
 }
 
 // GetFetchedBytes returns the bytes that comparisons have downloaded.

@@ -21,6 +21,11 @@ const (
 	rankCopy    = rankRepair + 1
 )
 
+// admitComparison blocks until the comparison of a cell in state may start. Cells that have not been compared yet go first, and complete ones last.
+func (s *Service) admitComparison(state voting.State) (release func()) {
+	return s.Scheduler.Admit(qos.Work{Class: qos.WorkComparison, Rank: int(max(state, voting.StateFetching))})
+}
+
 // acquireSlot waits until the cell may transfer the difference between remote and local, and sets the rank of that transfer.
 func (c *comparison) acquireSlot(remote, local wire.Summary) (release func()) {
 	class, rank, holderCount := qos.WorkBulkTransfer, rankRepair, c.estimateHolderCount()
