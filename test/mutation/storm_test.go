@@ -6,13 +6,13 @@ func init() {
 			{"peer/rpc/queuedelay.go", "retryDelayFactor = 8", "retryDelayFactor = 0"},
 		}},
 		{"requests for summaries have no window", detectByTest("testing/sim", "TestLateSummariesLimitTheUnansweredRequests"), []edit{
-			{"protocol/summary/requestwindow.go", "minRequestCount = 4", "minRequestCount = 4096"},
+			{"platform/qos/classes.go", "slotCount: 4, isAdaptive", "slotCount: 4096, isAdaptive"},
 		}},
-		{"late replies widen the window", detectByTest("protocol/summary", "TestRequestWindow"), []edit{
-			{"protocol/summary/requestwindow.go", "isLate || len(w.waiting) == 0", "len(w.waiting) == 0"},
+		{"late replies widen the window", detectByTest("platform/qos", "TestAdaptiveLimit"), []edit{
+			{"platform/qos/adaptivelimit.go", "case isLate || waitingCount == 0", "case isLate && false || waitingCount == 0"},
 		}},
-		{"a request's size does not count in the window", detectByTest("protocol/summary", "TestRequestWindow"), []edit{
-			{"protocol/summary/requestwindow.go", "1 + next.countQueries()/queriesPerSlot", "1"},
+		{"a request's size does not count in the window", detectByTest("platform/qos", "TestAdaptiveLimit"), []edit{
+			{"platform/qos/slots.go", "next.CountSlots != nil", "false"},
 		}},
 		{"a sudden queue stalls every peer", detectByTest("peer/rpc", "TestSuddenQueueStallsNoPeer"), []edit{
 			{"peer/rpc/stall.go", "reference != nil", "false"},

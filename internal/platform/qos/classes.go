@@ -17,7 +17,7 @@ const (
 	WorkPush
 	// WorkDial is a connection that no request needs yet.
 	WorkDial
-	// WorkQuery is a request for summaries.
+	// WorkQuery is a request for summaries. The longer it waits, the more queries share it.
 	WorkQuery
 	// WorkComparison is the comparison of one cell. A change of the view has every node ask about hundreds of cells at once. Without a limit,
 	// heartbeats wait behind those requests, leases lapse, and each lapse needs hundreds of further comparisons.
@@ -57,6 +57,8 @@ type classPolicy struct {
 	maxSlotDuration time.Duration
 	// isBatched refills the slots only once half of them are free, because only work that starts together shares its requests.
 	isBatched bool
+	// isAdaptive makes slotCount the least of an adaptiveLimit.
+	isAdaptive bool
 }
 
 var policies = [workClassCount]classPolicy{
@@ -64,7 +66,7 @@ var policies = [workClassCount]classPolicy{
 	WorkExchange: {maxYield: maxUrgentWait},
 	WorkPush:     {maxYield: maxStartWait},
 	WorkDial:     {maxYield: maxStartWait},
-	WorkQuery:    {maxYield: maxStartWait},
+	WorkQuery:    {maxYield: maxStartWait, slotCount: 4, isAdaptive: true},
 
 	// 64 are few enough to finish before the next change of the view, and enough to share requests.
 	WorkComparison:     {slotCount: maxCellCount, overloadSlotCount: 64, maxSlotDuration: 4 * time.Second, isBatched: true},

@@ -31,6 +31,13 @@ func NewScheduler(runtime sched.Runtime, getPeerDelay func() time.Duration) *Sch
 // SetDelayMeter makes background work yield the processor while meter shows long delays. It must precede all work.
 func (s *Scheduler) SetDelayMeter(meter sched.DelayMeter) { s.processor.meter = meter }
 
+// SetLeaseDuration sizes the adaptive limits. It must precede all work.
+func (s *Scheduler) SetLeaseDuration(leaseDuration time.Duration) {
+	for class := range s.queues {
+		s.queues[class].adaptive.leaseDuration = leaseDuration
+	}
+}
+
 // GetLoad returns the load signal: the queueing delay at this node's processor or at most of its peers, whichever is longer.
 // It is zero in a healthy network, and never blocks.
 func (s *Scheduler) GetLoad() time.Duration {

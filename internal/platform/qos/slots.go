@@ -13,6 +13,10 @@ type Work struct {
 	Class WorkClass
 	// Rank orders the waiting work of a class: the lowest first, and equal ranks in order of arrival.
 	Rank int
+	// CountSlots, unless nil, returns the slots that the work takes instead of one. It is called at the admission, and must not block.
+	CountSlots func() int
+	// IdleRoundTrip is how long a request of an adaptive class takes without any queue, or zero.
+	IdleRoundTrip time.Duration
 }
 
 // Admit blocks until work may start. The caller must hold no lock, and should start its timeouts afterwards. Only the first call of release counts.
@@ -28,6 +32,7 @@ type admission struct {
 	Work
 	granted    sched.Signal
 	admittedAt sched.Instant
+	slotCount  int
 }
 
 // slotQueue has the running and the waiting work of one class.
@@ -39,13 +44,17 @@ type slotQueue struct {
 	// admitted is in the order of admission, and waiting in the order of Work.Rank.
 	admitted, waiting []*admission
 	isExpiring        bool
+	// usedCount is the slots of admitted.
+	usedCount int
+	adaptive  adaptiveLimit
 }
 
 func (q *slotQueue) add(added *admission) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.adaptive.addRoundTrip(added.IdleRoundTrip)
 	index, _ := slices.BinarySearchFunc(q.waiting, added.Rank+1, func(other *admission, rank int) int { return other.Rank - rank })
-	if q.waiting = slices.Insert(q.waiting, index, added); index == 0 {
+	if q.waiting = slices.Insert(q.waiting, index, added); index == 0 || !q.policy.isBatched {
 		q.admitWaiting()
 	}
 	if len(q.waiting) > 0 && q.policy.maxSlotDuration > 0 && !q.isExpiring {
@@ -58,14 +67,18 @@ func (q *slotQueue) release(finished *admission) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if index := slices.Index(q.admitted, finished); index >= 0 {
-		q.admitted = slices.Delete(q.admitted, index, index+1)
+		q.admitted, q.usedCount = slices.Delete(q.admitted, index, index+1), q.usedCount-finished.slotCount
+		q.adaptive.addReply(q.scheduler.runtime.Now().Sub(finished.admittedAt)-finished.IdleRoundTrip, len(q.admitted), len(q.waiting))
 	}
 	q.admitAfterRelease()
 }
 
 // getLimit requires mutex.
 func (q *slotQueue) getLimit() int {
-	if q.policy.overloadSlotCount > 0 && q.scheduler.IsOverloaded() {
+	switch {
+	case q.policy.isAdaptive:
+		return q.adaptive.countSlots(q.policy.slotCount)
+	case q.policy.overloadSlotCount > 0 && q.scheduler.IsOverloaded():
 		return q.policy.overloadSlotCount
 	}
 	return q.policy.slotCount
@@ -73,16 +86,20 @@ func (q *slotQueue) getLimit() int {
 
 // admitWaiting fills the free slots. The caller holds mutex.
 func (q *slotQueue) admitWaiting() {
-	for len(q.waiting) > 0 && len(q.admitted) < q.getLimit() {
+	for len(q.waiting) > 0 && q.usedCount < q.getLimit() {
 		next := q.waiting[0]
 		q.waiting, q.admitted, next.admittedAt = q.waiting[1:], append(q.admitted, next), q.scheduler.runtime.Now()
+		if next.slotCount = 1; next.CountSlots != nil {
+			next.slotCount = next.CountSlots()
+		}
+		q.usedCount += next.slotCount
 		next.granted.Notify()
 	}
 }
 
 // admitAfterRelease requires mutex.
 func (q *slotQueue) admitAfterRelease() {
-	if !q.policy.isBatched || len(q.admitted) <= q.getLimit()/2 {
+	if !q.policy.isBatched || q.usedCount <= q.getLimit()/2 {
 		q.admitWaiting()
 	}
 }
@@ -99,7 +116,9 @@ func (q *slotQueue) dropExpired() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.scheduler.runtime.Now()
-	q.admitted = slices.DeleteFunc(q.admitted, func(running *admission) bool { return now.Sub(running.admittedAt) >= q.policy.maxSlotDuration })
+	for len(q.admitted) > 0 && now.Sub(q.admitted[0].admittedAt) >= q.policy.maxSlotDuration {
+		q.admitted, q.usedCount = q.admitted[1:], q.usedCount-q.admitted[0].slotCount
+	}
 	q.admitAfterRelease()
 	if q.isExpiring = len(q.waiting) > 0; !q.isExpiring {
 		return 0

@@ -91,7 +91,7 @@ type Service struct {
 // New returns a service that answers requests, but starts no background task until Start.
 func New(dependencies Config) *Service {
 	config, runtime := &dependencies, dependencies.Runtime
-	summaries := summary.NewBatcher(runtime, config.Client, config.Membership, config.Network.LeaseDuration())
+	summaries := summary.NewBatcher(runtime, config.Client, config.Membership)
 	unfetchable, authenticator := replica.NewUnfetchableSet(config.Store), pairwise.NewAuthenticator(config.Key)
 	maintenanceSignal, triggers := runtime.NewSignal(), repair.NewTriggers(runtime, config.Network, config.Membership.Subscribe())
 	s := &Service{Stage: bulk.NewStage(runtime, config.Store), config: config}

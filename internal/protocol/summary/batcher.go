@@ -26,6 +26,8 @@ const (
 	summaryGatherDelay = time.Millisecond
 	// maxGatherDelay bounds the wait for the reply to the previous request. The slower a member answers, the fewer and larger are its requests.
 	maxGatherDelay = 500 * time.Millisecond
+	// queriesPerSlot queries cost about as much as the request that carries them.
+	queriesPerSlot = 12
 )
 
 // Result is the outcome of one query.
@@ -51,7 +53,7 @@ type Batcher struct {
 	Call func(*identity.Member, transport.Message) rpc.Reply
 	// GetCongestion is rpc.Client.GetCongestion.
 	GetCongestion func() time.Duration
-	// AdmitRequest blocks until the member may be sent a request. See requestWindow.
+	// AdmitRequest blocks until the member may be sent a request. countQueries returns its size, which grows while it waits.
 	AdmitRequest func(member *identity.Member, countQueries func() int) (release func())
 	// syncTable requests an exchange of the member tables.
 	syncTable      func(*identity.Member)
@@ -63,13 +65,13 @@ type Batcher struct {
 }
 
 // NewBatcher returns a Batcher that calls through client, and exchanges tables with a member that has another view.
-func NewBatcher(runtime sched.Runtime, client *rpc.Client, members *membership.Service, leaseDuration time.Duration) *Batcher {
-	window := &requestWindow{runtime: runtime, leaseDuration: leaseDuration}
+func NewBatcher(runtime sched.Runtime, client *rpc.Client, members *membership.Service) *Batcher {
 	b := &Batcher{
 		Runtime: runtime, GetCongestion: client.GetCongestion,
 		AdmitRequest: func(member *identity.Member, countQueries func() int) func() {
 			client.Yield(member, qos.WorkQuery)
-			return window.admitRequest(client.GetIdleRoundTrip(member), countQueries)
+			countSlots := func() int { return 1 + countQueries()/queriesPerSlot }
+			return client.Scheduler.Admit(qos.Work{Class: qos.WorkQuery, CountSlots: countSlots, IdleRoundTrip: client.GetIdleRoundTrip(member)})
 		},
 		syncTable: members.RequestSync,
 	}

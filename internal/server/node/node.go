@@ -132,6 +132,7 @@ func Start(config Config, environment Environment) (n *Node, err error) {
 	findFounder := memberbase.NewFounderFinder(config.Network, config.FoundersBase)
 	n.client.SetStableAddresses(findFounder)
 	n.client.EnableShedding(config.Network.LeaseDuration())
+	n.client.Scheduler.SetLeaseDuration(config.Network.LeaseDuration())
 	if meter, isMetered := runtime.(sched.DelayMeter); isMetered && !config.Tuning.Background.Unthrottled {
 		n.client.Scheduler.SetDelayMeter(meter)
 	}

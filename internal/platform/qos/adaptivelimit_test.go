@@ -1,4 +1,4 @@
-package summary
+package qos
 
 import (
 	"slices"
@@ -6,16 +6,15 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
-	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
 
 // countAdmissions sends requestCount requests at once, each of which takes roundTrip. It returns how many were admitted in each round trip.
-func countAdmissions(window *requestWindow, requestCount, queryCount int, idleRoundTrip, roundTrip time.Duration) []int {
-	runtime, counts := window.runtime, make([]int, requestCount)
+func countAdmissions(s *Scheduler, requestCount, slotCount int, idleRoundTrip, roundTrip time.Duration) []int {
+	runtime, counts := s.runtime, make([]int, requestCount)
 	startedAt := runtime.Now()
 	for range requestCount {
 		runtime.Go(func() {
-			release := window.admitRequest(idleRoundTrip, func() int { return queryCount })
+			release := s.Admit(Work{Class: WorkQuery, IdleRoundTrip: idleRoundTrip, CountSlots: func() int { return slotCount }})
 			counts[runtime.Now().Sub(startedAt)/roundTrip]++
 			sched.Sleep(runtime, roundTrip)
 			release()
@@ -26,25 +25,23 @@ func countAdmissions(window *requestWindow, requestCount, queryCount int, idleRo
 	return counts[:slices.Index(counts, 0)]
 }
 
-func TestRequestWindow(t *testing.T) {
+func TestAdaptiveLimit(t *testing.T) {
 	for _, testCase := range []struct {
 		name                                    string
 		leaseDuration, idleRoundTrip, roundTrip time.Duration
-		queryCount                              int
+		slotCount                               int
 		expected                                []int
 	}{
 		{"prompt replies double the window", 5 * time.Second, 0, 300 * time.Millisecond, 1, []int{4, 8, 16, 2}},
 		{"late replies do not", 5 * time.Second, 0, 400 * time.Millisecond, 1, []int{4, 4, 4, 4, 4, 4, 4, 2}},
-		{"large requests take more of it", 30 * time.Second, 0, 2 * time.Second, 3 * queriesPerSlot, []int{6, 6, 6, 6, 6}},
+		{"large requests take more of it", 30 * time.Second, 0, 2 * time.Second, 4, []int{6, 6, 6, 6, 6}},
 		{"the idle round trip is in no queue", 5 * time.Second, 20 * time.Millisecond, 330 * time.Millisecond, 1, []int{8, 16, 6}},
 		{"the default lease has a wide window", 5 * time.Minute, 0, time.Second, 1, []int{30}},
 	} {
-		scheduler := simsched.New(1)
-		t.Cleanup(scheduler.Close)
-		scheduler.Run(time.Hour, func(runtime sched.Runtime) {
-			window := &requestWindow{runtime: runtime, leaseDuration: testCase.leaseDuration}
+		runScheduler(t, 0, func(s *Scheduler) {
+			s.SetLeaseDuration(testCase.leaseDuration)
 			for burstIndex := range 2 { // Each burst starts with a narrow window.
-				if counts := countAdmissions(window, 30, testCase.queryCount, testCase.idleRoundTrip, testCase.roundTrip); !slices.Equal(counts, testCase.expected) {
+				if counts := countAdmissions(s, 30, testCase.slotCount, testCase.idleRoundTrip, testCase.roundTrip); !slices.Equal(counts, testCase.expected) {
 					t.Errorf("%s: burst %d had %v requests per round trip, expected %v", testCase.name, burstIndex, counts, testCase.expected)
 				}
 			}
