@@ -77,7 +77,7 @@ func (q *slotQueue) release(finished *admission) {
 func (q *slotQueue) getLimit() int {
 	switch {
 	case q.policy.isAdaptive:
-		return q.adaptive.countSlots(q.policy.slotCount)
+		return q.adaptive.countSlots(q.policy.slotCount, q.scheduler.GetSchedulingDelay())
 	case q.policy.overloadSlotCount > 0 && q.scheduler.IsOverloaded():
 		return q.policy.overloadSlotCount
 	}

@@ -17,9 +17,6 @@ import (
 // After a change of its group, a cell is compared with a sample of the members that stay. The rest of the group is
 // asked only if the sample does not suffice. See journal/decisions/sampled-comparisons.md.
 
-// sampleCongestionFactor times the congestion extends the wait for a sample, so that overload causes no further requests.
-const sampleCongestionFactor = 8
-
 // SelectSamples returns the members to ask first about each of cells, or nil for a cell that needs its whole group.
 // It prefers the members that are in most of the cells, because all queries for one member share a request.
 func (s *Service) SelectSamples(localState *membership.LocalState, cells []placement.Cell) [][]*identity.Member {
@@ -73,8 +70,9 @@ func (s *Service) SelectNearestMembers(view *membership.View, cell placement.Cel
 }
 
 // getSampleTimeout returns how long a comparison waits for a reply of its sample before it asks the whole group.
+// It grows with the load, so that an overload causes no further requests.
 func (s *Service) getSampleTimeout() time.Duration {
-	delay := summary.StragglerDelay + coordinator.DialRoundTripCount*s.Client.GetBaseRoundTrip() + sampleCongestionFactor*s.Client.GetCongestion()
+	delay := summary.StragglerDelay + coordinator.DialRoundTripCount*s.Client.GetBaseRoundTrip() + s.Client.GetRetryDelay()
 	return min(delay, summary.Timeout)
 }
 
