@@ -35,7 +35,7 @@ func getUnknownContact(placement.Position) Contact { return ContactUnknown }
 
 // With 5% of the neighbors stalled, each for 3 rounds, the probes must stay few, and a widespread failure must still show within a minute.
 func TestSteadyFailuresCostFewProbesAndHideNoOutage(t *testing.T) {
-	const warmUpRoundCount, roundCount, maxMeanCount, maxDetectionRoundCount = 50, 150, 14, 11
+	const warmUpRoundCount, roundCount, maxMeanCount, maxDetectionRoundCount = 50, 150, 5, 11
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		ring, positions := newRing(random, 1000)

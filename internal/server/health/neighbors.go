@@ -20,10 +20,11 @@ const (
 	suspectInterval = 2
 	// isolationSampleCount random neighbors are all down with a chance of 1 in a million if half of the network is.
 	isolationSampleCount = 20
-	// Some neighbors have always just failed, so the follow-ups draw on a token bucket of followUpBurstCount, which gains followUpsPerRound.
-	// One that finds a further failure returns failureRefundCount, so a search sustains itself only once a sixth of the neighbors is down.
-	followUpBurstCount = 256
-	followUpsPerRound  = 1
+	// Some neighbors have always just failed, so all probes draw on a token bucket of followUpBurstCount, which gains RoutineProbeCount per round.
+	// Follow-ups then replace routine probes, down to minRoutineCount. One that finds a further failure returns failureRefundCount,
+	// so a search exceeds the routine rate for long only once a sixth of the neighbors is down.
+	followUpBurstCount = 96
+	minRoutineCount    = 1
 	failureRefundCount = 6
 	// maxDownInterval bounds the rounds between two probes of a neighbor that is down and sends nothing.
 	maxDownInterval = 12
@@ -71,6 +72,8 @@ func (n *neighbor) setProblems(codes []api.ProblemCode) {
 // isNewlyDown is true until the first follow-up of a neighbor that is down. Some neighbors always are, so only a new failure starts a search for more.
 func (n *neighbor) isNewlyDown() bool { return n.failureCount == downFailureCount }
 
+func (n *neighbor) hasFailed() bool { return n.failureCount > 0 }
+
 // isUndecided reports that too few probes have failed for the neighbor to count as down.
 func (n *neighbor) isUndecided() bool { return n.failureCount > 0 && n.failureCount < downFailureCount }
 
@@ -97,6 +100,8 @@ type Tracker struct {
 	order []*neighbor
 	// spentCount is the number of tokens that the bucket of the follow-ups lacks.
 	spentCount int
+	// routine has the neighbors that the previous round probed without a suspicion.
+	routine []*neighbor
 }
 
 // Contact is what other requests show about a neighbor.
@@ -174,7 +179,7 @@ func (c *trackedCell) countLiveCopies(held Spans) api.CopyShares {
 // StartRound returns the neighbors to probe now. followUpLimit bounds the probes that are neither routine nor the repetition of an unanswered one.
 func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(placement.Position) Contact) (probed []placement.Position) {
 	t.round++
-	t.spentCount = max(t.spentCount-followUpsPerRound, 0)
+	t.spentCount = max(t.spentCount-RoutineProbeCount, 0)
 	slices.SortStableFunc(t.order, func(a, b *neighbor) int { return a.probedRound - b.probedRound })
 	// selectMembers adds up to limit further members for which isDue holds, and returns them.
 	selectMembers := func(limit int, isDue func(*neighbor) bool) (selected []*neighbor) {
@@ -187,7 +192,11 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(plac
 		return selected
 	}
 	isAny := func(*neighbor) bool { return true }
-	selectMembers(RoutineProbeCount, isAny)
+	routineCount := RoutineProbeCount
+	if !slices.ContainsFunc(t.routine, (*neighbor).hasFailed) { // Otherwise the routine probes are the best search.
+		routineCount = min(max(followUpBurstCount/2-t.spentCount, minRoutineCount), RoutineProbeCount)
+	}
+	t.routine = selectMembers(routineCount, isAny)
 	selectMembers(len(t.order), (*neighbor).isUndecided)
 	if t.IsCatchingUp && len(t.order) > maxProbeCount/2 {
 		return probed
@@ -206,7 +215,7 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(plac
 		return isLacking[member] && t.round-member.probedRound >= lackingInterval<<min(member.unchangedCount, maxDoublingCount)
 	})
 
-	limit = min(limit, len(probed)+followUpBurstCount-t.spentCount)
+	limit = min(limit, followUpBurstCount-t.spentCount)
 	sampleCount := 0 // Each new failure makes others likelier, so it enlarges the sample.
 	for _, member := range t.order {
 		if member.isNewlyDown() {
@@ -214,7 +223,7 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(plac
 		}
 	}
 	searched := selectMembers(min(sampleCount, (limit-len(probed))/2), isAny)
-	stalled := selectMembers(limit-len(probed), func(member *neighbor) bool {
+	selectMembers(limit-len(probed), func(member *neighbor) bool {
 		return member.failureCount == 0 && getContact(member.position) == ContactStalled
 	})
 	searched = append(searched, selectMembers(limit-len(probed), func(member *neighbor) bool {
@@ -223,7 +232,7 @@ func (t *Tracker) StartRound(held Spans, followUpLimit int, getContact func(plac
 	for _, member := range searched {
 		member.isSearched = member.failureCount == 0
 	}
-	t.spentCount += len(stalled) + len(searched)
+	t.spentCount = min(t.spentCount+len(probed), followUpBurstCount)
 	return probed
 }
 

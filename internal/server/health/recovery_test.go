@@ -48,7 +48,7 @@ func TestFewCopiesClearSoonAfterAnOutage(t *testing.T) {
 	}
 	// Full members lack their cells for good.
 	runRounds(1000, true, false)
-	if probeCount := runRounds(100, true, false); probeCount > 100*(RoutineProbeCount+2*followUpsPerRound) {
+	if probeCount := runRounds(100, true, false); probeCount > 100*(RoutineProbeCount+2) {
 		t.Errorf("100 rounds with unchanged reports had %d probes, expected about the routine ones", probeCount)
 	}
 }
