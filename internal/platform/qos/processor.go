@@ -23,6 +23,9 @@ const (
 	maxSchedulingDelay = 8 * time.Millisecond
 	// The window is unlimited from limitLifetime after the last sample above maxSchedulingDelay.
 	limitLifetime = 2 * time.Second
+	// A starved sampler reports late, so without a further sample a scarcity lasts another lifetimeFactor times its delay, up to maxExtraLifetime.
+	lifetimeFactor   = 16
+	maxExtraLifetime = 20 * time.Second
 	// A sample follows minSampledStepCount steps or the end of the credit, so that an idle node has no further wake-ups.
 	minSampledStepCount = 8
 
@@ -111,7 +114,7 @@ func (p *processorBudget) admitSteps(index laneIndex, stepCount float64, timeout
 	}
 	lane := &p.lanes[index]
 	p.mutex.Lock()
-	if !p.isSampling && p.isLimited() && p.runtime.Now().Sub(p.delayedAt) >= limitLifetime {
+	if !p.isSampling && p.isLimited() && p.isLimitExpired(p.runtime.Now()) {
 		p.window = math.Inf(1)
 		p.startInterval()
 	}
@@ -155,6 +158,11 @@ func (m *jobMeter) chargeBytes(bytes int, timeout time.Duration) {
 }
 
 func (p *processorBudget) isLimited() bool { return !math.IsInf(p.window, 1) }
+
+// isLimitExpired requires mutex.
+func (p *processorBudget) isLimitExpired(now sched.Instant) bool {
+	return now.Sub(p.delayedAt) >= limitLifetime && p.getScarceDelay() == 0
+}
 
 // needsSample is true whenever a lane lacks credit, because only a sample grants more. The caller holds mutex.
 func (p *processorBudget) needsSample() bool {
@@ -201,7 +209,7 @@ func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) 
 	switch {
 	case delay > maxSchedulingDelay:
 		p.window, p.lastDelay, p.delayedAt = max(minWindow, min(p.window, max(usedWindow, minDecreaseWindow))/2), delay, now
-	case now.Sub(p.delayedAt) >= limitLifetime:
+	case p.isLimitExpired(now):
 		p.window = math.Inf(1)
 	case usedWindow >= p.window/2:
 		p.window = increaseFactor*p.window + windowIncrement
@@ -210,7 +218,7 @@ func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) 
 		p.scarceUntil.Store(0)
 	} else if isRepeated {
 		p.scarceDelay.Store(int64(shorterDelay))
-		p.scarceUntil.Store(int64(now.Add(limitLifetime)))
+		p.scarceUntil.Store(int64(now.Add(limitLifetime + min(lifetimeFactor*shorterDelay, maxExtraLifetime))))
 	}
 }
 
