@@ -66,6 +66,8 @@ type connection struct {
 	// callCount counts the local calls in flight. requestCount counts the peer's, of which replyCount have a queued reply.
 	callCount, requestCount, replyCount int
 	lastUsedAt                          instant
+	// repairedAt is when a message of transport.ClassRepair last arrived, or 0.
+	repairedAt instant
 	// pingedAt is when retireStalledLocked last pinged a circuit.
 	pingedAt instant
 	// isAdopted is set once the swarm has accepted the connection, which can then carry calls.

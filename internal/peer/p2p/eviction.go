@@ -19,7 +19,10 @@ const (
 	// After maxIdleSweepCount sweeps without a read or a write, a node keeps only its neighbors and maxIdleConnections others,
 	// which covers its panel. A connection holds about 45 KB. Counting sweeps keeps a pause of the process from looking idle.
 	maxIdleSweepCount  = 3
-	maxIdleConnections = 48
+	maxIdleConnections = 32
+	// That limit spares a connection for repairRetention after a comparison. One that needs every nearby member asks hundreds of others
+	// than the neighbors, and each of its repetitions would need their handshakes again.
+	repairRetention = time.Minute
 	// maxNeighborCount is the number of members with which a node can share a close group.
 	maxNeighborCount = 2 * (quorum.GroupSize - 1) * placement.MaxRingCount
 	// firstUseTimeout is how long a new connection is spared from eviction while its first request is on the way.
@@ -92,12 +95,14 @@ func (t *Transport) updateNeighbors() {
 
 // evictConnections retires the idle connections that have been unused for idleTimeout,
 // and then the least recently used idle ones above limit. It neither counts nor retires the current connection to a neighbor.
+// Those that a comparison has recently used count only against Config.MaxConnections.
 func (t *Transport) evictConnections(now instant, limit int) {
 	t.evictionMutex.Lock()
 	defer t.evictionMutex.Unlock()
 	type candidate struct {
-		connection *connection
-		lastUsedAt instant
+		connection  *connection
+		lastUsedAt  instant
+		isRepairing bool
 	}
 	var candidates []candidate
 	neighbors := *t.neighbors.Load()
@@ -108,18 +113,26 @@ func (t *Transport) evictConnections(now instant, limit int) {
 		isNew := !c.isAdopted || c.lastUsedAt == c.createdAt && now-c.createdAt < firstUseTimeout
 		isPinned := c.remote.isPinned && c == c.remote.current
 		if c.isIdleLocked() && !isNew && !isPinned {
-			candidates = append(candidates, candidate{c, c.lastUsedAt})
+			candidates = append(candidates, candidate{c, c.lastUsedAt, c.repairedAt != 0 && now-c.repairedAt < repairRetention})
 		}
 		return true
 	})
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastUsedAt, b.lastUsedAt) })
-	excessCount := len(open) - limit
+	openCount, repairingCount := len(open), 0
 	for _, candidate := range candidates {
-		if excessCount <= 0 && now-candidate.lastUsedAt < idleTimeout {
-			return
+		if candidate.isRepairing {
+			repairingCount++
+		}
+	}
+	for _, candidate := range candidates {
+		isExcess := openCount > t.config.MaxConnections || !candidate.isRepairing && openCount-repairingCount > limit
+		if !isExcess && now-candidate.lastUsedAt < idleTimeout {
+			continue
 		}
 		candidate.connection.retire()
-		excessCount--
+		if openCount--; candidate.isRepairing {
+			repairingCount--
+		}
 	}
 }
 

@@ -1,11 +1,13 @@
 package p2p
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 )
 
 func TestNodeWithoutClientTrafficKeepsFewConnections(t *testing.T) {
@@ -36,6 +38,28 @@ func TestNodeWithoutClientTrafficKeepsFewConnections(t *testing.T) {
 	}
 	if count, isLatestKept := countConnected(), client.IsConnected(servers[0].publicKey); count != maxIdleConnections || !isLatestKept {
 		t.Errorf("%d connections when idle, latest kept: %t; expected %d and true", count, isLatestKept, maxIdleConnections)
+	}
+}
+
+func TestConnectionsOfRecentComparisonsOutlastTheIdleLimit(t *testing.T) {
+	const serverCount = maxIdleConnections + 4
+	client := startNode(t, 0, Config{MaxConnections: serverCount - 1})
+	var servers []*Transport
+	for index := range serverCount {
+		servers = append(servers, startNode(t, index+1, Config{}))
+		expectError(t, (<-startTestCall(client, getPeer(servers[index]), transport.ClassRepair, transport.Message{}, testTimeout)).err, nil)
+	}
+	for _, phase := range []struct {
+		idleTime      time.Duration
+		expectedCount int
+	}{{0, serverCount - 1}, {repairRetention, maxIdleConnections}} {
+		for range maxIdleSweepCount {
+			client.sweep(readClock() + phase.idleTime)
+		}
+		connected := slices.DeleteFunc(slices.Clone(servers), func(server *Transport) bool { return !client.IsConnected(server.publicKey) })
+		if len(connected) != phase.expectedCount {
+			t.Errorf("%d connections %v after a comparison, expected %d", len(connected), phase.idleTime, phase.expectedCount)
+		}
 	}
 }
 

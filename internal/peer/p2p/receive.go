@@ -199,6 +199,9 @@ func (r *receiver) admitMessage(header frameHeader, now instant) bool {
 	defer r.remote.mutex.Unlock()
 	r.lastUsedAt = now
 	r.transport.noteTraffic(header.lane.getClass())
+	if header.lane.getClass() == transport.ClassRepair {
+		r.repairedAt = now
+	}
 	if header.frameType == frameReply {
 		return r.findCallLocked(header.callID) != nil
 	}
