@@ -25,7 +25,7 @@ func TestOnlyDialsOutsideThePanelYieldAScarceProcessor(t *testing.T) {
 		view := service.GetLocalState().View
 		panel := view.ListPanel(service.position)
 		panelSize := int64(len(panel))
-		targetCount := int64(len(memberview.AppendDistinct(panel, view.ListRingNeighbors(view.Self, quorum.GroupSize)...)))
+		targetCount := int64(len(memberview.AppendDistinct(panel, view.ListRingNeighbors(view.Self, quorum.GroupSize-1)...)))
 		if targetCount < panelSize+4 {
 			t.Fatalf("the node has %d targets and a panel of %d, expected at least 4 outside the panel", targetCount, panelSize)
 		}

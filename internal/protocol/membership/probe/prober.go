@@ -184,7 +184,7 @@ func (p *Prober) DialNeighbors() {
 	panel := view.ListPanel(p.client.Position)
 	p.client.SendToAll(p.client.NewFanout(transport.ClassControl, memberrpc.Timeout), panel, request)
 	p.client.Runtime.Go(func() {
-		for _, member := range memberview.AppendDistinct(slices.Clone(panel), view.ListRingNeighbors(view.Self, quorum.GroupSize)...)[len(panel):] {
+		for _, member := range memberview.AppendDistinct(slices.Clone(panel), view.ListRingNeighbors(view.Self, quorum.GroupSize-1)...)[len(panel):] {
 			sched.Sleep(p.client.Runtime, memberrpc.SendInterval)
 			p.client.Yield(member, qos.WorkDial)
 			if current := p.node.GetView().GetMember(member.Position()); current != nil { // Its addresses may have changed meanwhile.
