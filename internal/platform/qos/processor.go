@@ -198,7 +198,7 @@ func (p *processorBudget) runSampler() {
 	}
 }
 
-// adjustToDelay halves the window after a long delay, and otherwise raises it if it was used. The caller holds mutex.
+// adjustToDelay at least halves the window after a long delay, and otherwise raises it if it was used. The caller holds mutex.
 func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) {
 	usedWindow := 0.0
 	for index, lane := range p.lanes {
@@ -208,7 +208,11 @@ func (p *processorBudget) adjustToDelay(now sched.Instant, delay time.Duration) 
 	shorterDelay := min(delay, p.lastDelay) // One sample may include a pause of the process.
 	switch {
 	case delay > maxSchedulingDelay:
-		p.window, p.lastDelay, p.delayedAt = max(minWindow, min(p.window, max(usedWindow, minDecreaseWindow))/2), delay, now
+		divisor := 2.0
+		if isRepeated { // Halving alone would take many samples, each of which is that late.
+			divisor = max(divisor, float64(shorterDelay)/float64(maxSchedulingDelay))
+		}
+		p.window, p.lastDelay, p.delayedAt = max(minWindow, min(p.window, max(usedWindow, minDecreaseWindow))/divisor), delay, now
 	case p.isLimitExpired(now):
 		p.window = math.Inf(1)
 	case usedWindow >= p.window/2:

@@ -187,3 +187,21 @@ func TestLoadIsTheLongerDelayAndIgnoresOnePause(t *testing.T) {
 		t.Errorf("GetLoad() = %v, expected the peers' delay of %v", g.work.GetLoad(), peerDelay)
 	}
 }
+
+func TestScarcityOutlastsSlowSamplesAndOnePromptOne(t *testing.T) {
+	const delay = 2 * limitLifetime
+	sampleCount := 0
+	g := newMeteredGovernor(t, func(sched.Instant) time.Duration {
+		if sampleCount++; sampleCount%4 == 0 {
+			return 0
+		}
+		return delay
+	})
+	g.repeatStep(1, func() { g.work.Yield(WorkHandler, 1) })
+	g.scheduler.RunFor(3 * delay)
+	for range 600 {
+		if g.scheduler.RunFor(100 * time.Millisecond); g.work.GetLoad() != delay {
+			t.Fatalf("GetLoad() = %v after %d samples, expected %v", g.work.GetLoad(), sampleCount, delay)
+		}
+	}
+}

@@ -24,7 +24,11 @@ func (s *Scheduler) Admit(work Work) (release func()) {
 	queue, added := &s.queues[work.Class], &admission{Work: work, granted: s.runtime.NewSignal()}
 	queue.add(added)
 	added.granted.Wait(sched.Forever)
-	return func() { queue.release(added) }
+	return func() {
+		if hasWaiters := queue.release(added); hasWaiters && queue.policy.isAdaptive { // The waiters take no steps, which would cause samples.
+			s.processor.requestSamples()
+		}
+	}
 }
 
 // admission is one Work in a slotQueue.
@@ -63,7 +67,7 @@ func (q *slotQueue) add(added *admission) {
 	}
 }
 
-func (q *slotQueue) release(finished *admission) {
+func (q *slotQueue) release(finished *admission) (hasWaiters bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if index := slices.Index(q.admitted, finished); index >= 0 {
@@ -71,6 +75,7 @@ func (q *slotQueue) release(finished *admission) {
 		q.adaptive.addReply(q.scheduler.runtime.Now().Sub(finished.admittedAt)-finished.IdleRoundTrip, len(q.admitted), len(q.waiting))
 	}
 	q.admitAfterRelease()
+	return len(q.waiting) > 0
 }
 
 // getLimit requires mutex.
