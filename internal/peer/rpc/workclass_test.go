@@ -84,3 +84,27 @@ func TestScarceProcessorIsAnOverloadAndDelaysOnlyBackgroundPings(t *testing.T) {
 		}
 	}
 }
+
+// A starting node has only failed heartbeats and pings, and no background work that would make it sample the scheduling delay.
+func TestFailedCallsOnAScarceProcessorDelayRetriesAndBackgroundStalls(t *testing.T) {
+	runWithPeers(t, func(p *peerSet) {
+		p.client.Scheduler.SetDelayMeter(starvedRuntime{p.runtime})
+		p.delays[0], p.delays[1] = -1, 3*time.Second
+		for range 3 {
+			p.client.Send(p.members[0], transport.ClassControl, wire.MethodHeartbeat.NewRequest(), time.Second, func(Reply) {})
+			sched.Sleep(p.runtime, 100*time.Millisecond)
+		}
+		if delay := p.client.GetRetryDelay(); delay < time.Second {
+			t.Errorf("GetRetryDelay() = %v at a scheduling delay of 1s, expected at least that", delay)
+		}
+		for range 3 { // A ping of another peer comes first.
+			p.client.CheckHealth(p.members[1], transport.ClassRead, p.runtime.Now().Add(-time.Second))
+			sched.Sleep(p.runtime, 500*time.Millisecond)
+		}
+		for class := range transport.ClassCount {
+			if actual, expected := p.client.CheckHealth(p.members[1], class, 0).IsStalled, class <= transport.ClassWrite; actual != expected {
+				t.Errorf("class %d: IsStalled = %t with a ping of 1s, expected %t", class, actual, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package summary
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
+	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
+)
+
+func TestCanceledQueriesAreNotSent(t *testing.T) {
+	var queryCounts []int
+	slotCount, resultCount := 0, 0
+	scheduler := simsched.New(1)
+	defer scheduler.Close()
+	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+		b := &Batcher{Runtime: runtime, GetCongestion: func() time.Duration { return 0 }}
+		b.AdmitRequest = func(*identity.Member, func() int) func() {
+			sched.Sleep(runtime, time.Minute)
+			slotCount++
+			return func() { slotCount-- }
+		}
+		b.Call = func(member *identity.Member, request transport.Message) rpc.Reply {
+			decoded, _ := wire.Decode[wire.Summarize](request)
+			queryCounts = append(queryCounts, len(decoded.Queries))
+			return rpc.Reply{Peer: member, Message: wire.StatusNoReply.NewReply()}
+		}
+		var isCanceled atomic.Bool
+		shared, countResult := &identity.Member{}, func(Result) { resultCount++ }
+		b.Request(shared, wire.SummaryQuery{}, countResult)
+		b.RequestUnlessCanceled(shared, wire.SummaryQuery{}, &isCanceled, countResult)
+		b.RequestUnlessCanceled(&identity.Member{}, wire.SummaryQuery{}, &isCanceled, countResult)
+		sched.Sleep(runtime, time.Second)
+		isCanceled.Store(true)
+		sched.Sleep(runtime, 10*time.Minute)
+	})
+	if !slices.Equal(queryCounts, []int{1}) || resultCount != 1 || slotCount != 0 {
+		t.Errorf("requests had %v queries, with %d results and %d slots left, expected [1], 1 and 0", queryCounts, resultCount, slotCount)
+	}
+}
