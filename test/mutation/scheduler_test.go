@@ -3,7 +3,10 @@ package mutation
 func init() {
 	registerMutations("scheduler", []mutation{
 		{"scarce processors leave the window of queries wide", detectByTest("platform/qos", "TestScarceProcessorNarrowsTheAdaptiveLimit"), []edit{
-			{"platform/qos/adaptivelimit.go", "if schedulingDelay > 0 {", "if false {"},
+			{"platform/qos/classes.go", "scarceSlotCount: 2", "scarceSlotCount: 0"},
+		}},
+		{"slots expire while their work waits for a processor", detectByTest("platform/qos", "TestScarceProcessorAdmitsFewComparisonsForLonger"), []edit{
+			{"platform/qos/slots.go", "slotDelayFactor = 16", "slotDelayFactor = 0"},
 		}},
 		{"a scarcity ends before the next sample", detectByTest("platform/qos", "TestScarcityOutlastsSlowSamplesAndOnePromptOne"), []edit{
 			{"platform/qos/processor.go", "min(lifetimeFactor*shorterDelay, maxExtraLifetime)", "0"},

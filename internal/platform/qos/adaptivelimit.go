@@ -12,10 +12,6 @@ const (
 	roundTripPerSlot = 5 * time.Millisecond
 	// A reply is late if it has waited in queues for over 1/lateReplyDivisor of a lease.
 	lateReplyDivisor = 16
-	// While processors are scarce, the slots times the scheduling delay are at most scarceDelayProduct, down to minScarceSlotCount slots.
-	// Further requests would finish no sooner, and only lengthen the run queue in which heartbeats, handshakes and reads wait.
-	scarceDelayProduct = 500 * time.Millisecond
-	minScarceSlotCount = 2
 )
 
 // adaptiveLimit bounds the unanswered requests of a class, so that the queues which they cause stay far shorter than a lease.
@@ -34,12 +30,8 @@ func (l *adaptiveLimit) addRoundTrip(idleRoundTrip time.Duration) {
 	}
 }
 
-func (l *adaptiveLimit) countSlots(minCount int, schedulingDelay time.Duration) int {
-	count := max(int(l.leaseDuration/leasePerSlot), minCount) + int(l.shortestRoundTrip/roundTripPerSlot) + l.extraCount
-	if schedulingDelay > 0 {
-		return min(count, max(int(scarceDelayProduct/schedulingDelay), minScarceSlotCount))
-	}
-	return count
+func (l *adaptiveLimit) countSlots(minCount int) int {
+	return max(int(l.leaseDuration/leasePerSlot), minCount) + int(l.shortestRoundTrip/roundTripPerSlot) + l.extraCount
 }
 
 // addReply doubles a limit that is in use with each round trip, unless the replies are late. The counts are of the other requests.

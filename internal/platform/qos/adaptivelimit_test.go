@@ -26,11 +26,10 @@ func countAdmissions(s *Scheduler, requestCount, slotCount int, idleRoundTrip, r
 }
 
 func TestScarceProcessorNarrowsTheAdaptiveLimit(t *testing.T) {
-	for delay, expected := range map[time.Duration]int{0: 30, 50 * time.Millisecond: 10, time.Second: minScarceSlotCount} {
+	for delay, expected := range map[time.Duration]int{0: 30, 50 * time.Millisecond: 10, time.Second: 2} {
 		runScheduler(t, 0, func(s *Scheduler) {
 			s.SetLeaseDuration(5 * time.Minute)
-			s.processor.scarceDelay.Store(int64(delay))
-			s.processor.scarceUntil.Store(int64(s.runtime.Now().Add(time.Hour)))
+			setSchedulingDelay(s, delay)
 			if counts := countAdmissions(s, 30, 1, 0, time.Second); slices.Max(counts) != expected {
 				t.Errorf("at a scheduling delay of %v, %v requests ran per round trip, expected %d", delay, counts, expected)
 			}

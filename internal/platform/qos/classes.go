@@ -53,6 +53,8 @@ type classPolicy struct {
 	slotCount int
 	// overloadSlotCount, unless zero, replaces slotCount during an overload.
 	overloadSlotCount int
+	// scarceSlotCount, unless zero, is the least to which a long scheduling delay reduces the slots.
+	scarceSlotCount int
 	// maxSlotDuration, unless zero, bounds the time for which work counts, so that a long transfer or a slow member delays no other for longer.
 	maxSlotDuration time.Duration
 	// isBatched refills the slots only once half of them are free, because only work that starts together shares its requests.
@@ -66,10 +68,10 @@ var policies = [workClassCount]classPolicy{
 	WorkExchange: {maxYield: maxUrgentWait},
 	WorkPush:     {maxYield: maxStartWait},
 	WorkDial:     {maxYield: maxStartWait},
-	WorkQuery:    {maxYield: maxStartWait, slotCount: 4, isAdaptive: true},
+	WorkQuery:    {maxYield: maxStartWait, slotCount: 4, isAdaptive: true, scarceSlotCount: 2},
 
 	// 64 are few enough to finish before the next change of the view, and enough to share requests.
-	WorkComparison:     {slotCount: maxCellCount, overloadSlotCount: 64, maxSlotDuration: 4 * time.Second, isBatched: true},
+	WorkComparison:     {slotCount: maxCellCount, overloadSlotCount: 64, scarceSlotCount: 16, maxSlotDuration: 4 * time.Second, isBatched: true},
 	WorkSmallTransfer:  {slotCount: maxCellCount},
 	WorkUrgentTransfer: {slotCount: 12},
 	WorkBulkTransfer:   {slotCount: 12},

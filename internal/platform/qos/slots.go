@@ -8,6 +8,14 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
+const (
+	// A class has its scarceSlotCount from a scheduling delay of saturatedDelay on, and more in inverse proportion to a shorter one.
+	// Further work would finish no sooner, and only lengthen the run queue in which heartbeats, handshakes and reads wait.
+	saturatedDelay = 250 * time.Millisecond
+	// slotDelayFactor times the scheduling delay extends maxSlotDuration. A handshake and a request wait for a processor about that often.
+	slotDelayFactor = 16
+)
+
 // Work is an operation that holds slots of its class while it runs.
 type Work struct {
 	Class WorkClass
@@ -25,7 +33,7 @@ func (s *Scheduler) Admit(work Work) (release func()) {
 	queue.add(added)
 	added.granted.Wait(sched.Forever)
 	return func() {
-		if hasWaiters := queue.release(added); hasWaiters && queue.policy.isAdaptive { // The waiters take no steps, which would cause samples.
+		if hasWaiters := queue.release(added); hasWaiters && queue.policy.scarceSlotCount > 0 { // The waiters take no steps, which would cause samples.
 			s.processor.requestSamples()
 		}
 	}
@@ -80,13 +88,17 @@ func (q *slotQueue) release(finished *admission) (hasWaiters bool) {
 
 // getLimit requires mutex.
 func (q *slotQueue) getLimit() int {
+	limit := q.policy.slotCount
 	switch {
 	case q.policy.isAdaptive:
-		return q.adaptive.countSlots(q.policy.slotCount, q.scheduler.GetSchedulingDelay())
+		limit = q.adaptive.countSlots(limit)
 	case q.policy.overloadSlotCount > 0 && q.scheduler.IsOverloaded():
-		return q.policy.overloadSlotCount
+		limit = q.policy.overloadSlotCount
 	}
-	return q.policy.slotCount
+	if delay := q.scheduler.GetSchedulingDelay(); delay > 0 && q.policy.scarceSlotCount > 0 {
+		return min(limit, max(int(time.Duration(q.policy.scarceSlotCount)*saturatedDelay/delay), q.policy.scarceSlotCount))
+	}
+	return limit
 }
 
 // admitWaiting fills the free slots. The caller holds mutex.
@@ -120,13 +132,13 @@ func (q *slotQueue) expireAdmissions() {
 func (q *slotQueue) dropExpired() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := q.scheduler.runtime.Now()
-	for len(q.admitted) > 0 && now.Sub(q.admitted[0].admittedAt) >= q.policy.maxSlotDuration {
+	now, maxDuration := q.scheduler.runtime.Now(), q.policy.maxSlotDuration+slotDelayFactor*q.scheduler.GetSchedulingDelay()
+	for len(q.admitted) > 0 && now.Sub(q.admitted[0].admittedAt) >= maxDuration {
 		q.admitted, q.usedCount = q.admitted[1:], q.usedCount-q.admitted[0].slotCount
 	}
 	q.admitAfterRelease()
 	if q.isExpiring = len(q.waiting) > 0; !q.isExpiring {
 		return 0
 	}
-	return q.admitted[0].admittedAt.Add(q.policy.maxSlotDuration).Sub(now)
+	return min(q.admitted[0].admittedAt.Add(maxDuration).Sub(now), q.policy.maxSlotDuration) // The delay may fall meanwhile.
 }

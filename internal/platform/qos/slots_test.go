@@ -77,3 +77,27 @@ func TestComparisonsFollowTheLoad(t *testing.T) {
 		}
 	}
 }
+
+// setSchedulingDelay makes the processors of s scarce for an hour, unless delay is zero.
+func setSchedulingDelay(s *Scheduler, delay time.Duration) {
+	s.processor.scarceDelay.Store(int64(delay))
+	s.processor.scarceUntil.Store(int64(s.runtime.Now().Add(time.Hour)))
+}
+
+func TestScarceProcessorAdmitsFewComparisonsForLonger(t *testing.T) {
+	startCounts := map[time.Duration]int{}
+	runScheduler(t, 0, func(s *Scheduler) {
+		setSchedulingDelay(s, time.Second)
+		startedAt := s.runtime.Now()
+		for range 40 {
+			s.runtime.Go(func() {
+				s.Admit(Work{Class: WorkComparison})
+				startCounts[s.runtime.Now().Sub(startedAt)/time.Second]++
+			})
+		}
+		sched.Sleep(s.runtime, time.Minute)
+	})
+	if expected := (map[time.Duration]int{0: 16, 20: 16, 40: 8}); !maps.Equal(startCounts, expected) {
+		t.Errorf("comparisons per second = %d, expected %d", startCounts, expected)
+	}
+}
