@@ -5,6 +5,9 @@ func init() {
 		{"scarce processors leave the window of queries wide", detectByTest("platform/qos", "TestScarceProcessorNarrowsTheAdaptiveLimit"), []edit{
 			{"platform/qos/classes.go", "scarceSlotCount: 2", "scarceSlotCount: 0"},
 		}},
+		{"late replies on a scarce processor leave the window wide", detectByTest("platform/qos", "TestLimitStaysNarrowUntilRepliesArePrompt"), []edit{
+			{"platform/qos/adaptivelimit.go", "return cmp.Or(l.ceiling, count)", "return count"},
+		}},
 		{"slots expire while their work waits for a processor", detectByTest("platform/qos", "TestScarceProcessorAdmitsFewComparisonsForLonger"), []edit{
 			{"platform/qos/slots.go", "slotDelayFactor = 16", "slotDelayFactor = 0"},
 		}},

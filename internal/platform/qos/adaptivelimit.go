@@ -12,6 +12,8 @@ const (
 	roundTripPerSlot = 5 * time.Millisecond
 	// A reply is late if it has waited in queues for over 1/lateReplyDivisor of a lease.
 	lateReplyDivisor = 16
+	// While processors are scarce, a reply that has waited for over maxScarceQueueDelay halves the limit, also below its smallest size.
+	maxScarceQueueDelay = 500 * time.Millisecond
 )
 
 // adaptiveLimit bounds the unanswered requests of a class, so that the queues which they cause stay far shorter than a lease.
@@ -22,6 +24,9 @@ type adaptiveLimit struct {
 	extraCount int
 	// shortestRoundTrip is the least idle round trip so far. That of one member rises during a long congestion.
 	shortestRoundTrip time.Duration
+	// ceiling, unless zero, bounds the limit. The scheduling delay alone cannot do that: a kernel runs a process that has waited for replies first,
+	// so the delay is short whenever the limit has been narrow.
+	ceiling int
 }
 
 func (l *adaptiveLimit) addRoundTrip(idleRoundTrip time.Duration) {
@@ -31,7 +36,22 @@ func (l *adaptiveLimit) addRoundTrip(idleRoundTrip time.Duration) {
 }
 
 func (l *adaptiveLimit) countSlots(minCount int) int {
-	return max(int(l.leaseDuration/leasePerSlot), minCount) + int(l.shortestRoundTrip/roundTripPerSlot) + l.extraCount
+	count := max(int(l.leaseDuration/leasePerSlot), minCount) + int(l.shortestRoundTrip/roundTripPerSlot) + l.extraCount
+	if l.ceiling >= count {
+		l.ceiling = 0
+	}
+	return cmp.Or(l.ceiling, count)
+}
+
+// adjustCeiling takes a reply that leaves usedCount slots in use. Only scarce processors start a ceiling, and prompt replies raise it until it ends.
+func (l *adaptiveLimit) adjustCeiling(queueDelay time.Duration, isScarce bool, usedCount, minCount int) {
+	switch {
+	case l.ceiling == 0 && !isScarce:
+	case queueDelay > maxScarceQueueDelay:
+		l.ceiling = max(cmp.Or(l.ceiling, usedCount)/2, minCount)
+	case l.ceiling > 0:
+		l.ceiling++
+	}
 }
 
 // addReply doubles a limit that is in use with each round trip, unless the replies are late. The counts are of the other requests.

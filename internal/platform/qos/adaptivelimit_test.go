@@ -30,11 +30,26 @@ func TestScarceProcessorNarrowsTheAdaptiveLimit(t *testing.T) {
 		runScheduler(t, 0, func(s *Scheduler) {
 			s.SetLeaseDuration(5 * time.Minute)
 			setSchedulingDelay(s, delay)
-			if counts := countAdmissions(s, 30, 1, 0, time.Second); slices.Max(counts) != expected {
+			if counts := countAdmissions(s, 30, 1, 0, maxScarceQueueDelay); slices.Max(counts) != expected {
 				t.Errorf("at a scheduling delay of %v, %v requests ran per round trip, expected %d", delay, counts, expected)
 			}
 		})
 	}
+}
+
+func TestLimitStaysNarrowUntilRepliesArePrompt(t *testing.T) {
+	runScheduler(t, 0, func(s *Scheduler) {
+		s.SetLeaseDuration(5 * time.Minute)
+		setSchedulingDelay(s, longDelay)
+		countAdmissions(s, 30, 1, 0, time.Second)
+		setSchedulingDelay(s, 0)
+		if counts := countAdmissions(s, 30, 1, 0, time.Second); slices.Max(counts) != 2 {
+			t.Errorf("%v late requests ran per round trip after a scarcity, expected 2", counts)
+		}
+		if counts, expected := countAdmissions(s, 30, 1, 0, time.Millisecond), []int{2, 4, 8, 16}; !slices.Equal(counts, expected) {
+			t.Errorf("%v prompt requests ran per round trip, expected %v", counts, expected)
+		}
+	})
 }
 
 func TestAdaptiveLimit(t *testing.T) {

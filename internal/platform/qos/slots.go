@@ -80,7 +80,10 @@ func (q *slotQueue) release(finished *admission) (hasWaiters bool) {
 	defer q.mutex.Unlock()
 	if index := slices.Index(q.admitted, finished); index >= 0 {
 		q.admitted, q.usedCount = slices.Delete(q.admitted, index, index+1), q.usedCount-finished.slotCount
-		q.adaptive.addReply(q.scheduler.runtime.Now().Sub(finished.admittedAt)-finished.IdleRoundTrip, len(q.admitted), len(q.waiting))
+		if queueDelay := q.scheduler.runtime.Now().Sub(finished.admittedAt) - finished.IdleRoundTrip; q.policy.isAdaptive {
+			q.adaptive.addReply(queueDelay, len(q.admitted), len(q.waiting))
+			q.adaptive.adjustCeiling(queueDelay, q.scheduler.IsProcessorScarce(), q.usedCount, q.policy.scarceSlotCount)
+		}
 	}
 	q.admitAfterRelease()
 	return len(q.waiting) > 0
