@@ -123,7 +123,7 @@ func New(dependencies Config) *Service {
 	s.Comparisons = comparison.New(comparison.Config{
 		Runtime: runtime, Network: config.Network, Client: config.Client, Scheduler: config.Client.Scheduler, Membership: config.Membership, Store: config.Store,
 		Alarms: s.alarms, Intake: s.Intake, Replacer: s.Replacer, Summaries: summaries, Unfetchable: unfetchable,
-		Checkpoints: config.Checkpoints, Listings: config.Listings, RequestComparison: triggers.RequestComparison,
+		Checkpoints: config.Checkpoints, Listings: config.Listings, RequestComparison: triggers.RequestComparison, NewGroupProbe: triggers.NewGroupProbe,
 	})
 	s.Summaries = comparison.NewSummaryServer(s.Comparisons)
 	s.repairs = repair.New(repair.Config{

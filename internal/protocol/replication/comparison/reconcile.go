@@ -277,10 +277,12 @@ func (c *comparison) askMembers(members []*identity.Member, mayPostpone func(sou
 	s := c.service
 	results := sched.NewQueue[sourceAnswer](s.Runtime)
 	query := wire.SummaryQuery{Range: c.cell.Range, Group: c.groupID, PartCount: 1}
+	probeGroup := s.NewGroupProbe()
 	deliver := func(result summary.Result) {
 		if result.Answer != nil && !result.Answer.IsDeferred {
 			c.fetcher.observeReply(result.Reply)
 		}
+		probeGroup(result.Answer)
 		results.Push(c.newSourceAnswer(result.Reply.Peer, result))
 	}
 	var pending []*identity.Member

@@ -13,6 +13,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
+	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
@@ -41,6 +42,8 @@ type Config struct {
 	Listings    ListingSampler
 	// RequestComparison has keys compared later. It must not block.
 	RequestComparison func(keys record.RangeSet)
+	// NewGroupProbe returns a function that takes the answers to one round of queries, and must not block.
+	NewGroupProbe func() func(*wire.SummaryAnswer)
 }
 
 // Service runs comparisons, and has what they have found.

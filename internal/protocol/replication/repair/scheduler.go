@@ -103,13 +103,17 @@ type comparisonResult struct {
 	isMissedWrite bool
 }
 
-// repairScheduler starts one task for each cell that needs a comparison. It never waits for one: the node's qos.Scheduler admits them. One task owns it.
+// repairScheduler starts one task for each cell that needs a comparison. It never waits for one, so only its ringWindow lets one cell delay another. One task owns it.
 type repairScheduler struct {
 	service *Service
 	// previous is the local state of the last pass.
 	previous *membership.LocalState
 	results  *sched.Queue[comparisonResult]
 	running  record.RangeSet
+	// window limits a catch-up, and slowWindow the copies and the repeated comparisons of incomplete cells, until wasComplete.
+	window, slowWindow ringWindow
+	// wasComplete reports that this process has had every cell complete.
+	wasComplete bool
 
 	// requested has the complete keys to compare again, from requestedAt on.
 	requested   record.RangeSet
@@ -231,6 +235,7 @@ func (r *repairScheduler) runPass(localState *membership.LocalState, now sched.I
 	r.unconfirmedRetries.keys = r.unconfirmedRetries.keys.Intersect(localState.Unconfirmed).Intersect(incomplete)
 	waiting := r.firstRetries.keys.Add(r.undecidedRetries.keys...).Add(r.unconfirmedRetries.keys...)
 	due = due.Subtract(waiting).Subtract(r.stalled).Subtract(r.listAwaitingConfirmation(localState, now))
+	due = r.limitRings(localState, due, waiting, now)
 	r.collectRequests(localState, hinted, now)
 	fetching := localState.Ledger.ListKeys(voting.StateFetching)
 	due = due.Subtract(r.evicted.Intersect(fetching))
@@ -264,19 +269,34 @@ func splitDueKeys(ring *placement.Ring, ledger *voting.Ledger, due record.RangeS
 	return slices.AppendSeq(slices.Collect(ring.SplitCells(held)), ring.SplitCells(due.Subtract(held)))
 }
 
-// rotateCells returns the ascending cells from those of the ring that self selects. If all members of a starting network took the rings
-// in one order, each pair would dial each other at the same moment, and make two handshakes.
-func rotateCells(cells []placement.Cell, self placement.Position, ringCount int) []placement.Cell {
-	firstRingIndex := placement.FindRingIndex(record.ComputeKey(self[:]), ringCount)
-	index := max(slices.IndexFunc(cells, func(cell placement.Cell) bool {
-		return placement.FindRingIndex(cell.Range.First, ringCount) >= firstRingIndex
-	}), 0)
-	return slices.Concat(cells[index:], cells[:index])
+// limitRings returns the part of due that may start while the whole network may be starting. A later catch-up, as after a lapse,
+// compares all rings together: two at a time would share few requests, and cost more than the overload that caused the lapse.
+func (r *repairScheduler) limitRings(localState *membership.LocalState, due, waiting record.RangeSet, now sched.Instant) record.RangeSet {
+	r.wasComplete = r.wasComplete || !localState.Ledger.IsCatchingUp() && localState.Ledger.IsComplete()
+	if r.wasComplete {
+		r.window, r.slowWindow = ringWindow{}, ringWindow{}
+		return due
+	}
+	s, ringCount, slow := r.service, localState.Ring.GetRingCount(), localState.Ledger.ListKeys(voting.StateIncomplete)
+	excess := computeExcessRoundTrip(s.Client.GetRoundTrip(), s.Network.LeaseDuration())
+	r.window.excessRoundTrip, r.slowWindow.excessRoundTrip = excess, excess
+	if !localState.Ledger.IsCatchingUp() {
+		r.window = ringWindow{}
+	} else if !s.Triggers.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
+		// Incomplete keys vote already, and a copy takes long, so neither keeps a slot from keys that only need a summary.
+		if held := localState.Ledger.ListInterruptedCompleteKeys(); len(held) > 0 {
+			slow = held.Complement()
+		}
+		selected := r.window.selectKeys(now, ringCount, due.Subtract(slow).Subtract(r.running), r.running.Subtract(slow), waiting.Subtract(slow))
+		due = due.Intersect(slow).Add(selected...)
+	}
+	selected := r.slowWindow.selectKeys(now, ringCount, due.Intersect(slow).Subtract(r.running), r.running.Intersect(slow), waiting)
+	return due.Subtract(slow).Add(selected...)
 }
 
 // startComparisons starts a task for each of cells. Those within sampled ask a sample of their group first.
 func (r *repairScheduler) startComparisons(localState *membership.LocalState, cells []placement.Cell, sampled record.RangeSet) {
-	s, cells := r.service, rotateCells(cells, localState.Self.Position(), localState.Ring.GetRingCount())
+	s := r.service
 	for index, sample := range s.Comparisons.SelectSamples(localState, cells) {
 		cell := cells[index]
 		if localState.Unconfirmed.Overlaps(cell.Range) {
@@ -415,6 +435,9 @@ func (r *repairScheduler) findNextPassTime(now sched.Instant) sched.Instant {
 	}
 	if len(r.departed) > 0 {
 		next = min(next, r.departedDueAt)
+	}
+	if r.window.isWithholding || r.slowWindow.isWithholding {
+		next = min(next, now.Add(minSlotDuration/2))
 	}
 	for _, dueAt := range []sched.Instant{r.confirmationDueAt, r.unconfirmedDueAt} {
 		if dueAt > now {

@@ -30,25 +30,3 @@ func TestHeldKeysAreComparedApartFromGainedOnes(t *testing.T) {
 		}
 	}
 }
-
-func TestMembersStartAtDifferentRings(t *testing.T) {
-	const ringCount = 8
-	var cells []placement.Cell
-	for ringIndex := range ringCount {
-		cells = append(cells, placement.Cell{Range: placement.GetRingRange(ringIndex, ringCount)})
-	}
-	firstKeys := map[record.Key]bool{}
-	for _, position := range placement.SpreadPositions(100) {
-		rotated := rotateCells(cells, position, ringCount)
-		var keys record.RangeSet
-		for _, cell := range rotated {
-			keys = keys.Add(cell.Range)
-		}
-		if firstKeys[rotated[0].Range.First] = true; len(rotated) != ringCount || !keys.Covers(record.FullRange) {
-			t.Fatalf("the rotated cells are %v, expected each of %d once", rotated, ringCount)
-		}
-	}
-	if len(firstKeys) != ringCount {
-		t.Errorf("100 members start at %d rings, expected all %d", len(firstKeys), ringCount)
-	}
-}
