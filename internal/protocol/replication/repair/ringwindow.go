@@ -29,6 +29,8 @@ const (
 type ringWindow struct {
 	slots         []ringSlot
 	nextRingIndex int
+	// firstRingIndex is the ring at which nextRingIndex is zero. The owner sets it to a result of selectFirstRing.
+	firstRingIndex int
 	// selectedCount is the number of rings that have been selected so far, repetitions included.
 	selectedCount int
 	// isWithholding reports that the last call of selectKeys left some keys out.
@@ -45,6 +47,12 @@ type ringSlot struct {
 // computeExcessRoundTrip returns by how much roundTrip, the current time for a control request, shows an overload. It is negative without one.
 func computeExcessRoundTrip(roundTrip, leaseDuration time.Duration) time.Duration {
 	return roundTrip - max(overloadRoundTrip, leaseDuration/overloadLeaseDivisor)
+}
+
+// selectFirstRing spreads the members over the rings. If all of a starting network took the rings in one order,
+// each pair would dial each other at the same moment, and make two handshakes.
+func selectFirstRing(self placement.Position, ringCount int) int {
+	return placement.FindRingIndex(record.ComputeKey(self[:]), ringCount)
 }
 
 // trySelectAll reports whether every ring may start now that a group has been found running. That is so once, and only if the group
@@ -72,7 +80,7 @@ func (w *ringWindow) selectKeys(now sched.Instant, ringCount int, due, running, 
 		withheld = withheld.Subtract(record.RangeSet{slot.keys})
 	}
 	for ; len(withheld) > 0 && len(w.slots) < ringWindowSize; w.nextRingIndex = (w.nextRingIndex + 1) % ringCount {
-		if keys := placement.GetRingRange(w.nextRingIndex, ringCount); withheld.Overlaps(keys) {
+		if keys := placement.GetRingRange((w.firstRingIndex+w.nextRingIndex)%ringCount, ringCount); withheld.Overlaps(keys) {
 			w.selectedCount++
 			w.slots, withheld = append(w.slots, ringSlot{keys, now}), withheld.Subtract(record.RangeSet{keys})
 		}

@@ -64,3 +64,20 @@ func TestOnlyTheFirstRingsCanSelectAll(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersStartAtDifferentRings(t *testing.T) {
+	const ringCount = 8
+	counts := map[int]int{}
+	for _, position := range placement.SpreadPositions(100) {
+		window := ringWindow{firstRingIndex: selectFirstRing(position, ringCount)}
+		selected := window.selectKeys(0, ringCount, record.RangeSet{record.FullRange}, nil, nil)
+		for ringIndex := range ringCount {
+			if selected.Covers(placement.GetRingRange(ringIndex, ringCount)) {
+				counts[ringIndex]++
+			}
+		}
+	}
+	if len(counts) != ringCount {
+		t.Errorf("100 members start with the rings %v, expected all %d", counts, ringCount)
+	}
+}

@@ -280,6 +280,7 @@ func (r *repairScheduler) limitRings(localState *membership.LocalState, due, wai
 	s, ringCount, slow := r.service, localState.Ring.GetRingCount(), localState.Ledger.ListKeys(voting.StateIncomplete)
 	excess := computeExcessRoundTrip(s.Client.GetRoundTrip(), s.Network.LeaseDuration())
 	r.window.excessRoundTrip, r.slowWindow.excessRoundTrip = excess, excess
+	r.window.firstRingIndex = selectFirstRing(localState.Self.Position(), ringCount)
 	if !localState.Ledger.IsCatchingUp() {
 		r.window = ringWindow{}
 	} else if !s.Triggers.hasFoundRunningGroup.Swap(false) || !r.window.trySelectAll(ringCount) {
