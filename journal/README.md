@@ -130,6 +130,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [The collapse at 1,000 nodes](decisions/overload-collapse.md)
 - [Churn without enough CPU](decisions/congestion.md)
 - [An overload that sustained itself](decisions/wide-overload.md)
+- [One scheduler for background work](decisions/one-scheduler.md)
 - [Clients' requests kept an overload alive](decisions/load-shedding.md)
 - [The full length of the churn benchmark](decisions/full-length-churn.md)
 - [Fewer calls under churn](decisions/churn-calls.md)
