@@ -29,7 +29,7 @@ func init() {
 		{"canceled queries are sent", detectByTest("protocol/summary", "TestCanceledQueriesAreNotSent"), []edit{
 			{"protocol/summary/batcher.go", "pending.isCanceled.Load()", "false"},
 		}},
-		{"a comparison times out in its own queue", detectByTest("testing/sim", "TestCatchUpBehindItsOwnQueueRepeatsNoQuery"), []edit{
+		{"a comparison times out in its own queue", detectByTest("testing/sim", "TestCatchUpBehindItsOwnQueueRepeatsFewQueries"), []edit{
 			{"protocol/replication/comparison/reconcile.go", "return sched.Forever", "return summary.Timeout"},
 		}},
 		{"the idle limit closes the connections of comparisons", detectByTest("peer/p2p", "TestConnectionsOfRecentComparisonsOutlastTheIdleLimit"), []edit{

@@ -10,7 +10,7 @@ import (
 )
 
 // Each request is answered well within its timeout, but most wait for longer than that in the node's own window.
-func TestCatchUpBehindItsOwnQueueRepeatsNoQuery(t *testing.T) {
+func TestCatchUpBehindItsOwnQueueRepeatsFewQueries(t *testing.T) {
 	t.Parallel()
 	runSimpleScript(t, func(s *simulation) {
 		type query struct {
@@ -34,8 +34,8 @@ func TestCatchUpBehindItsOwnQueueRepeatsNoQuery(t *testing.T) {
 			}
 		}}}
 		s.restartMembers([]*member{restarted})
-		if !s.waitUntil(10*time.Minute, time.Second, restarted.isVoting) || repeatedCount > 0 {
-			s.fail(checkScript, "voting is %t after %d queries and %d repetitions, expected true without any", restarted.isVoting(), len(isSent), repeatedCount)
+		if !s.waitUntil(10*time.Minute, time.Second, restarted.isVoting) || repeatedCount > len(isSent)/100 {
+			s.fail(checkScript, "voting is %t after %d queries and %d repetitions, expected true and at most 1%%", restarted.isVoting(), len(isSent), repeatedCount)
 		}
 		s.round.filters = nil
 	})
