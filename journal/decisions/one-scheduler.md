@@ -77,10 +77,10 @@ A node still needs about twice the time that it needs among 130. Heartbeats, the
 
 | Change | Before | After |
 | --- | --- | --- |
-| A start dials 6 members on each side of each ring instead of 7: handshakes in `bench members --members 4000` | 454 | START |
-| An idle node keeps 32 other connections instead of 48: its sockets there | 419 | SOCKETS |
+| A start dials 6 members on each side of each ring instead of 7: handshakes in `bench members --members 4000` | 454 | 402 |
+| An idle node keeps 32 other connections instead of 48: its sockets there | 419 | 403 |
 | Follow-ups replace routine probes: probes a second with 5% of 1,000 stalled, in the tracker's test | 1.43 | 0.90 |
 | The same: seeds of 200 in which the failure of a third takes over a minute to show | 2 | 3 |
 
-A node that serves clients still keeps `peers.max_connections` others. The idle limit now spares the connections of the last minute's comparisons, which only a test shows.
+A newcomer still makes 513 handshakes. A node that serves clients still keeps `peers.max_connections` others. The idle limit now spares the connections of the last minute's comparisons, which only a test shows.
 With few routine probes, a single group with 3 members down takes longer to show while others are stalled. That was not measured.
