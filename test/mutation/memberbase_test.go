@@ -36,6 +36,13 @@ func init() {
 			{"protocol/membership/statefile/base.go", "errors.Is(err, fs.ErrNotExist)", "err != nil || errors.Is(err, fs.ErrNotExist)"},
 		}},
 		{"a base that was damaged at run time stays so", byMembership("TestBaseThatIsDamagedWhileTheNodeRunsIsWrittenAgain"), []edit{{store, "s.bases.repairFile(state.Base)", "error(nil)"}}},
+		{"the reserve has no room for a base", byMembership("TestTableOfConstantSizeIsSavedOnAFullFilesystem"), []edit{{store, " + s.bases.currentBytes", ""}}},
+		{"a compaction gets no ballast", byMembership("TestTableOfConstantSizeIsSavedOnAFullFilesystem"), []edit{
+			{"protocol/membership/statefile/base.go", "quota.PriorityReserve, account.RetryWithReserve", "quota.PriorityReserve, func(write func() error) error { return write() }"},
+		}},
+		{"a full quota keeps a base damaged", byMembership("TestDamagedBaseIsWrittenAgainAtAFullQuota"), []edit{
+			{"protocol/membership/statefile/base.go", "quota.PriorityReserve", "quota.PriorityRepair"},
+		}},
 		{"a log follows a compaction", byFaults, []edit{{store, "s.changeCount.Load())) || shouldRewrite", "s.changeCount.Load())) && false || shouldRewrite"}}},
 		{"the former base is removed too early", byFaults, []edit{{store, "err := s.bases.repairFile(state.Base)", "s.bases.removeOthers(state.Base)\n\terr := s.bases.repairFile(state.Base)"}}},
 	})

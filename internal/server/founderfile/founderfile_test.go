@@ -205,7 +205,7 @@ func (f *fixture) saveTable(authority identity.PublicKey) {
 	table, log := createState(0xa1), statefile.New(f.FS, account, "log")
 	table.Base = new(memberbase.ComputeHash(content))
 	requireSuccess(f.t, errors.Join(
-		f.FS.MakeDirectory(statefile.Directory), statefile.WriteBase(f.FS, account, content, *table.Base),
+		f.FS.MakeDirectory(statefile.Directory), statefile.WriteBase(f.FS, account, content, *table.Base, false),
 		statefile.New(f.FS, account, "table").ReplaceState(table), log.ResetLog(), log.AppendEntry(createState(0xa2)),
 	))
 }

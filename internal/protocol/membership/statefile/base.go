@@ -34,14 +34,19 @@ func MapBase(fileSystem vfs.FS, name string, hash memberbase.Hash) (*memberbase.
 	return base, nil
 }
 
-// WriteBase durably writes the base with content and hash. A table can be saved without it, so it takes none of the reserved space.
-func WriteBase(fileSystem vfs.FS, account *quota.Account, content []byte, hash memberbase.Hash) error {
+// WriteBase durably writes the base with content and hash. It takes reserved space only if isReplacement:
+// the removal of the former base returns that, and the table file would otherwise grow until it cannot be saved.
+func WriteBase(fileSystem vfs.FS, account *quota.Account, content []byte, hash memberbase.Hash, isReplacement bool) error {
 	name := GetBasePath(hash)
 	damaged, _ := fileSystem.Stat(name) // A missing file has no size.
-	if err := account.Reserve(quota.PriorityRepair, int64(len(content))); err != nil {
+	priority, runWrite := quota.PriorityRepair, func(write func() error) error { return write() }
+	if isReplacement {
+		priority, runWrite = quota.PriorityReserve, account.RetryWithReserve
+	}
+	if err := account.Reserve(priority, int64(len(content))); err != nil {
 		return err
 	}
-	if err := vfs.ReplaceFile(fileSystem, name, content); err != nil {
+	if err := runWrite(func() error { return vfs.ReplaceFile(fileSystem, name, content) }); err != nil {
 		account.Release(int64(len(content)))
 		return quota.WrapNoSpace(err)
 	}

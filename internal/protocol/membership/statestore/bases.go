@@ -27,6 +27,8 @@ type baseFiles struct {
 	// current is the base that was last opened from statefile.Directory, or nil. Its file had stamp before that.
 	current *memberbase.Base
 	stamp   vfs.Stamp
+	// currentBytes is the size of current, or zero.
+	currentBytes int64
 	// mayHaveOthers is false while the directory has no base but the one that the table file names.
 	mayHaveOthers bool
 }
@@ -37,7 +39,7 @@ func (b *baseFiles) openFile(hash memberbase.Hash) (*memberbase.Base, error) {
 	info, _ := b.fs.Stat(path) // MapBase reports an error.
 	base, err := statefile.MapBase(b.fs, path, hash)
 	if err == nil {
-		b.current, b.stamp = base, info.ComputeStamp()
+		b.current, b.stamp, b.currentBytes = base, info.ComputeStamp(), info.Size
 	}
 	return base, err
 }
@@ -48,7 +50,7 @@ func (b *baseFiles) saveBase(content []byte) (*memberbase.Base, error) {
 	if b.mayHaveOthers = true; b.founders != nil && hash == b.founders.GetHash() {
 		return b.founders, nil
 	}
-	if err := statefile.WriteBase(b.fs, b.account, content, hash); err != nil {
+	if err := statefile.WriteBase(b.fs, b.account, content, hash, b.current != nil); err != nil {
 		return nil, fmt.Errorf("write %s: %w", statefile.GetBasePath(hash), err)
 	}
 	return b.openFile(hash)
@@ -127,7 +129,7 @@ func (b *baseFiles) removeOthers(hash *memberbase.Hash) {
 		keptPath = statefile.GetBasePath(*hash)
 	}
 	if b.current != nil && (hash == nil || *hash != b.current.GetHash()) {
-		b.current, b.mayHaveOthers = nil, true
+		b.current, b.currentBytes, b.mayHaveOthers = nil, 0, true
 	}
 	if !b.mayHaveOthers {
 		return

@@ -279,7 +279,7 @@ func (s *Store) SaveBefore(unpublished membertable.SavedMember, publish func() e
 // of a process, and after a failure, so that no entry ever follows a torn one. The caller holds mutex.
 func (s *Store) saveState(shouldRewrite bool, unpublished ...membertable.SavedMember) error {
 	s.attemptCount, s.attemptedAt = s.attemptCount+1, s.runtime.Now()
-	defer func() { s.TableFile.PrepareReplacement(s.LogFile.LogEnd) }()
+	defer func() { s.TableFile.PrepareReplacement(s.LogFile.LogEnd + s.bases.currentBytes) }()
 	shouldRewrite = s.compactIfDue(s.compactions.selectBaseRatio(s.runtime.Now(), s.changeCount.Load())) || shouldRewrite
 	changeCount, isLogReusable := s.changeCount.Load(), shouldRewrite && s.generation != 0
 	if !shouldRewrite && s.generation != 0 {
