@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
@@ -30,6 +31,9 @@ const (
 	defaultDepartureTimeout = 10 * time.Minute
 	// defaultRetryParallelism lets repeated uploads hold a sixteenth of a gateway's budget.
 	defaultRetryParallelism = 256
+
+	// closedConnectionMessage is that of an unexported error of net/http. A tunnel whose target is down causes it, by closing each new connection.
+	closedConnectionMessage = "http: server closed idle connection"
 )
 
 // WithRetries repeats a request retryCount times after a network error, a corrupt transfer or a status of 408,
@@ -96,7 +100,8 @@ func isGatewayOutage(err error) bool {
 	}
 	_, isSocketError := errors.AsType[*net.OpError](err)
 	netErr, isNetError := errors.AsType[net.Error](err)
-	return isSocketError || isNetError && netErr.Timeout() || errors.Is(err, ErrBusy) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+	return isSocketError || isNetError && netErr.Timeout() || errors.Is(err, ErrBusy) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) ||
+		strings.HasSuffix(err.Error(), closedConnectionMessage)
 }
 
 // send performs call, and repeats it after a failure that concerns the whole request. It blocks the caller meanwhile, whose other requests would fail too.
@@ -112,7 +117,8 @@ func (c *Client) send(ctx context.Context, call request) error {
 			c.gatewayWait.CompareAndSwap(wait, nil)
 		}
 	}()
-	for failureCount := 0; ; {
+	// otherFailureCount is the latest consecutive failures that show no outage. One such failure must not end the wait for an outage.
+	for failureCount, otherFailureCount := 0, 0; ; {
 		c.pendingCount.Add(1)
 		isRetryable, err := c.sendOnce(ctx, call)
 		c.pendingCount.Add(-1)
@@ -134,15 +140,18 @@ func (c *Client) send(ctx context.Context, call request) error {
 		if !isRetryable || errors.Is(err, ctx.Err()) {
 			return err
 		}
+		if otherFailureCount++; failureCount == 0 || isGatewayOutage(err) {
+			otherFailureCount = 0
+		}
 		switch {
-		case call.scope == scopeNode || !isGatewayOutage(err) || !c.hasGatewayAnswered.Load(): // A gateway that has never answered may be a mistyped URL.
+		case call.scope == scopeNode || otherFailureCount > retryCount || !c.hasGatewayAnswered.Load(): // A gateway that has never answered may be a mistyped URL.
 			if failureCount > retryCount {
 				return err
 			}
 		case c.isRetryExhausted(failureCount, firstFailedAt):
 			c.hasGatewayAnswered.Store(false) // Otherwise each later request would wait as long again.
 			return c.wrapExhaustedError(err)
-		case failureCount > 0:
+		case failureCount > otherFailureCount:
 			wait = &Wait{Err: err, Since: firstFailedAt}
 			c.gatewayWait.Store(wait)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -31,6 +32,8 @@ type outageFixture struct {
 	handler http.Handler
 	// downUntil is in Unix nanoseconds.
 	downUntil, requestCount atomic.Int64
+	// getTransportError may be nil.
+	getTransportError func(requestCount int64) error
 }
 
 func newOutageFixture() *outageFixture {
@@ -39,8 +42,10 @@ func newOutageFixture() *outageFixture {
 }
 
 func (f *outageFixture) RoundTrip(request *http.Request) (*http.Response, error) {
-	if f.requestCount.Add(1); time.Now().UnixNano() < f.downUntil.Load() {
+	if requestCount := f.requestCount.Add(1); time.Now().UnixNano() < f.downUntil.Load() {
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	} else if f.getTransportError != nil && f.getTransportError(requestCount) != nil {
+		return nil, f.getTransportError(requestCount)
 	}
 	return handlerTransport{f.handler}.RoundTrip(request)
 }
@@ -156,6 +161,34 @@ func TestPermanentFailuresEndAtOnce(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOtherFailuresEndAWaitForTheGatewayOnlyInARow(t *testing.T) {
+	errOther, errClosed := errors.New("malformed HTTP response"), errors.New("http: server closed idle connection")
+	for _, testCase := range []struct {
+		err           error
+		count         int64
+		expectedError error
+	}{{errOther, 5, nil}, {errOther, 6, errOther}, {errClosed, 20, nil}} {
+		synctest.Test(t, func(t *testing.T) {
+			const outageFailureCount = 10
+			f := newOutageFixture()
+			c := f.newClient()
+			must(c.Put(t.Context(), otherData))
+			f.requestCount.Store(0)
+			f.getTransportError = func(requestCount int64) error {
+				if requestCount <= outageFailureCount {
+					return io.EOF
+				} else if requestCount <= outageFailureCount+testCase.count {
+					return testCase.err
+				}
+				return nil
+			}
+			if _, err := c.Put(t.Context(), stalledData); !errors.Is(err, testCase.expectedError) {
+				t.Errorf("after an outage and %d times %q, Put returned %v, expected %v", testCase.count, testCase.err, err, testCase.expectedError)
+			}
+		})
 	}
 }
 
