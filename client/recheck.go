@@ -73,10 +73,14 @@ func (c *copyChecker) checkCopies(ctx context.Context, keys []Key) ([]CopyCheck,
 	if err != nil || len(pending) == 0 {
 		return checks, err
 	}
-	if err := c.link.Acquire(ctx, linkWeight); err != nil {
+	weight := int64(linkWeight)
+	if slices.ContainsFunc(checks, func(check CopyCheck) bool { return check.Error != "" && len(check.AwaitedMembers) > 0 }) {
+		weight = 1 // Silent members have used up the request's time, and not the link.
+	}
+	if err := c.link.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	defer c.link.Release(linkWeight)
+	defer c.link.Release(weight)
 	for maxCount := len(pending); len(pending) > 0; {
 		// Keys that the gateway has not reached go first and alone, or undecidable ones would use up each request.
 		slices.SortStableFunc(pending, func(a, b int) int { return rankCheck(checks[a]) - rankCheck(checks[b]) })

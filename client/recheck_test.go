@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -76,4 +79,31 @@ func TestUndecidableKeysStarveNoOther(t *testing.T) {
 	if index := slices.IndexFunc(checks[undecidableCount:], func(check CopyCheck) bool { return check.Error != "" }); err != nil || index >= 0 {
 		t.Errorf("checkCopies returned %v, and no answer for the healthy key %d; expected an answer for each", err, index)
 	}
+}
+
+func TestCheckThatSilentMembersHaveDelayedBlocksNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestTimeout = 30 * time.Second
+		healthyKey, unreadableKeys := Key{1}, []Key{{2}, {3}, {4}}
+		// The first unreadable key of a request uses up its time.
+		checker := copyChecker{link: semaphore.NewWeighted(linkWeight), checkKeys: func(_ context.Context, asked []Key) ([]CopyCheck, error) {
+			if asked[0] == healthyKey {
+				return []CopyCheck{{Key: healthyKey}}, nil
+			}
+			time.Sleep(requestTimeout)
+			checks := []CopyCheck{{Key: asked[0], Error: "unavailable", AwaitedMembers: make([]Position, GroupSize)}}
+			for _, key := range asked[1:] {
+				checks = append(checks, CopyCheck{Key: key, Error: api.NotCheckedPrefix + "timeout"})
+			}
+			return checks, nil
+		}}
+		var delayed sync.WaitGroup
+		defer delayed.Wait()
+		delayed.Go(func() { _, _ = checker.checkCopies(t.Context(), unreadableKeys) })
+		time.Sleep(requestTimeout + time.Second)
+		startedAt := time.Now()
+		if _, err := checker.checkCopies(t.Context(), []Key{healthyKey}); err != nil || time.Since(startedAt) > 0 {
+			t.Errorf("the check of a healthy key returned %v after %v, expected no delay", err, time.Since(startedAt))
+		}
+	})
 }
