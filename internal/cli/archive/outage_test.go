@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"github.com/fenwick-commons/fenwick/client"
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/core/schema"
 	"github.com/fenwick-commons/fenwick/internal/server/gateway"
 )
 
@@ -212,6 +214,36 @@ func TestCommandOutlastsARestartBeforeItsFirstRecord(t *testing.T) {
 		time.Sleep(2 * time.Second) // The input is slow.
 		if err := Put(t.Context(), c, f.resetConsole(), []string{"input"}, putOptions); err != nil {
 			t.Errorf("Put returned %v, expected success after the restart", err)
+		}
+	})
+}
+
+func TestBusyGatewayFailsAnUploadAfterOneRetryTimeout(t *testing.T) {
+	const retryTimeout = 15 * time.Minute
+	f := newFixture(t)
+	writeNumberedFiles(20)
+	for _, isForced := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := must(client.New("127.0.0.1", client.WithHTTPClient(&http.Client{Transport: transportFunc(func(r *http.Request) (*http.Response, error) {
+				return &http.Response{StatusCode: http.StatusTooManyRequests, Request: r, Body: io.NopCloser(bytes.NewReader(must(json.Marshal(schema.Error{Code: schema.CodeBusy, Message: "busy"}))))}, nil
+			})})))
+			startedAt := time.Now()
+			err := Put(t.Context(), c, f.resetConsole(), []string{"input"}, PutOptions{UploadOptions: UploadOptions{Parallelism: DefaultParallelism, Force: isForced}})
+			if elapsed := time.Since(startedAt); !errors.Is(err, client.ErrBusy) || elapsed.Round(time.Minute) != retryTimeout {
+				t.Errorf("Put with Force = %t returned %v after %v, expected ErrBusy after %v", isForced, err, elapsed, retryTimeout)
+			}
+		})
+	}
+}
+
+func TestRestoreFromAClosedPortFailsWithinSeconds(t *testing.T) {
+	f := newFixture(t)
+	writeFile("manifest", writeNumberedFiles(2*maxGatewayFailureCount))
+	synctest.Test(t, func(t *testing.T) {
+		c, startedAt := f.newBubbleClient(func() bool { return true }), time.Now()
+		err := Restore(t.Context(), c, f.resetConsole(), "manifest", RestoreOptions{OutputDirectory: "restored", Parallelism: DefaultRestoreParallelism})
+		if elapsed := time.Since(startedAt); !errors.Is(err, syscall.ECONNREFUSED) || elapsed > 7*time.Second {
+			t.Errorf("Restore returned %v after %v, expected ECONNREFUSED within 7s", err, elapsed)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"hash/maphash"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -101,6 +102,10 @@ func Restore(ctx context.Context, gateway *client.Client, console Console, path 
 		group.Go(func() error {
 			r.restoreRecord(ctx, entry, outputPath, func(err error) {
 				if progress.advance(1); err == nil || ctx.Err() != nil {
+					return
+				}
+				if socketErr, ok := errors.AsType[*net.OpError](err); ok && socketErr.Op == "dial" { // The client's retries have ended, and no other file would pass.
+					stop(err)
 					return
 				}
 				failedCount.Add(1)

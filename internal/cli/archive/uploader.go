@@ -180,7 +180,7 @@ func (u *uploader) confirmUploads(ctx context.Context, items []*upload) error {
 	}
 	isSaved, err := requestInKeyOrder(ctx, u.batchSlots, keys, func() {}, func(ctx context.Context, batch []client.Key, report func(int, bool, error)) error {
 		isSaved, err := u.gateway.ConfirmSaved(ctx, batch)
-		if err != nil && !isRequestFailure(err) && !isRouteRefused(err) {
+		if err != nil && !allowsFallback(err) && !isRouteRefused(err) {
 			return err
 		}
 		for index := range batch {
@@ -267,7 +267,7 @@ func (u *uploader) startUploads(ctx context.Context, items []*upload, report fun
 			return
 		case isRouteRefused(err):
 			u.isBatchRouteRefused.Store(true)
-		case !isRequestFailure(err):
+		case !allowsFallback(err):
 			batchErr = err
 		}
 	}
@@ -317,6 +317,11 @@ func (u *uploader) recordResult(item *upload, err error) error {
 func isRequestFailure(err error) bool {
 	statusErr, isResponse := errors.AsType[*client.StatusError](err)
 	return isResponse && !errors.Is(err, client.ErrQuotaExceeded) && !slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed}, statusErr.StatusCode)
+}
+
+// allowsFallback reports whether another kind of request may succeed after err. After a retry timeout, it would only wait as long again.
+func allowsFallback(err error) bool {
+	return isRequestFailure(err) && !errors.Is(err, client.ErrRetryTimeout)
 }
 
 func (u *uploader) reportWindow(window uploadWindow) error {
