@@ -84,6 +84,10 @@ func executeCommand(t *testing.T, arguments ...string) (stdout, stderr string, e
 	if index := slices.Index(arguments, "--data-dir"); index > 0 && (arguments[0] == "init" || arguments[0] == "join") {
 		t.Cleanup(func() { datadir.RemoveBootMarkers(arguments[index+1]) })
 	}
+	// A command that outlasts a stall of minutes would hide it.
+	if slices.Contains([]string{"put", "import", "rm", "export", "restore", "check", "ls", "diff"}, arguments[0]) {
+		arguments = slices.Insert(slices.Clone(arguments), 1, "--retry-timeout=0")
+	}
 	var output, errorOutput bytes.Buffer
 	command := exec.CommandContext(createContext(t), binaryPath, arguments...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }

@@ -8,6 +8,15 @@ func init() {
 		{"receipts wait for a stalled group", detectByTest("testing/sim", "TestStalledGroupDelaysNoOtherRecordOfItsBatch"), []edit{
 			{"protocol/attest/collector.go", "pending = slices.DeleteFunc(pending, c.isStalled)", ""},
 		}},
+		{"a write that is not admitted names no member", detectByTest("testing/sim", "TestStalledGroupDelaysNoOtherRecordOfItsBatch"), []edit{
+			{"protocol/coordinator/write.go", `s.pollGroup(view, write.Group).newQuorumError(fmt.Errorf("%w: %w", s.classifyFailure(), err), wire.StatusOK)`, `fmt.Errorf("%w: %w", s.classifyFailure(), err)`},
+		}},
+		{"one other failure ends the wait for a gateway", detectByTest("../client", "TestOtherFailuresEndAWaitForTheGatewayOnlyInARow"), []edit{
+			{"../client/retry.go", "otherFailureCount > retryCount", "otherFailureCount > 0"},
+		}},
+		{"a fallback waits for a busy gateway again", detectByTest("cli/archive", "TestBusyGatewayFailsAnUploadAfterOneRetryTimeout"), []edit{
+			{"cli/archive/uploader.go", " && !errors.Is(err, client.ErrRetryTimeout)", ""},
+		}},
 		{"retries end with their count", detectByTest("../client", "TestRecordCallsOutlastAnOutageUpToTheRetryTimeout"), []edit{
 			{"../client/retry.go", " && time.Since(firstFailedAt) >= c.getRetryTimeout()", ""},
 		}},

@@ -43,7 +43,7 @@ func startLocalNode(t *testing.T, trustsLocalUsers bool) *localNode {
 }
 
 func newLocalClient(t *testing.T, gatewayURL, dataDirectory string) *client.Client {
-	connection, err := client.New(gatewayURL, WithLocalToken(gatewayURL, dataDirectory))
+	connection, err := client.New(gatewayURL, WithLocalToken(gatewayURL, dataDirectory), client.WithRetries(0))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -90,7 +90,7 @@ func (r *run) verifyLogs(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	connection, err := r.nodes[0].NewClient(client.WithRetries(retryCount))
+	connection, err := r.nodes[0].NewClient(client.WithRetries(retryCount), client.WithRetryTimeout(0))
 	if err != nil {
 		return "", err
 	}
@@ -122,7 +122,7 @@ func (r *run) readRecords(ctx context.Context) (string, error) {
 func (r *run) requestEachRecord(ctx context.Context, request func(ctx context.Context, connection *client.Client, index int) error) error {
 	var connections []*client.Client
 	for _, node := range r.nodes {
-		connection, err := node.NewClient(client.WithRetries(retryCount))
+		connection, err := node.NewClient(client.WithRetries(retryCount), client.WithRetryTimeout(0))
 		if err != nil {
 			return err
 		}

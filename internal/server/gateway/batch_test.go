@@ -28,7 +28,7 @@ func TestBatchHasAResultForEachRecord(t *testing.T) {
 	}
 	server := httptest.NewServer(New(Config{Node: node, TrustsLocalUsers: true}))
 	defer server.Close()
-	connection := must(client.New(server.URL))
+	connection := must(client.New(server.URL, client.WithRetries(0)))
 	for index, outcome := range must(connection.PutBatch(t.Context(), records)) {
 		if expected := []error{nil, nil, client.ErrGroupFull}[index]; !errors.Is(outcome.Err, expected) || outcome.Key != keys[index] {
 			t.Errorf("write %d returned %+v, expected the error %v", index, outcome, expected)

@@ -10,6 +10,8 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/peer/flow"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/server/node"
 )
 
@@ -51,6 +53,30 @@ func TestStalledGroupDelaysNoOtherRecordOfItsBatch(t *testing.T) {
 			for _, actual := range [][]placement.Position{api.ListAwaitedMembers(outcomes[0].Err), signed[0].AwaitedMembers, node.CheckCopies(keys)[0].AwaitedMembers} {
 				f.require(slices.Equal(actual, expected), "the awaited members are %v, expected %v", actual, expected)
 			}
+
+			// These writes exceed the windows of the paths to the paused members, so the later ones are not admitted.
+			const writeCount, recordSize = 200, 16 << 10
+			writes, refusedCount := sched.NewTaskGroup(entry.run.process, writeCount), 0
+			for startedCount := 0; startedCount < writeCount; {
+				data := make([]byte, recordSize)
+				s.operator.FillRandom(data)
+				item := record.New(data)
+				group := s.listNearest(item.Key, s.members)[:groupSize]
+				if slices.ContainsFunc(paused, func(m *member) bool { return !slices.Contains(group, m) }) {
+					continue
+				}
+				startedCount++
+				s.trackRecord(item)
+				sched.Sleep(entry.run.process, 40*time.Millisecond)
+				writes.Go(func() {
+					if _, err := node.WriteRecord(item); errors.Is(err, flow.ErrOverloaded) {
+						refusedCount++
+						f.require(slices.Equal(api.ListAwaitedMembers(err), expected), "the refusal is %v, expected to await %v", err, expected)
+					}
+				})
+			}
+			writes.Wait()
+			f.require(refusedCount > 0, "all %d writes were admitted, expected a refusal", writeCount)
 		})
 	})
 }
