@@ -50,7 +50,9 @@ func TestSavingOneRecordCostsOneSmallWrite(t *testing.T) {
 // TestSavedChangesSurviveAFaultAtEveryOperation copies the disk after a power loss before each operation, and fails one operation per run.
 func TestSavedChangesSurviveAFaultAtEveryOperation(t *testing.T) {
 	t.Run("without a base", func(t *testing.T) { checkFaultAtEveryOperation(t, 12, 0) })
-	t.Run("with compactions", func(t *testing.T) { checkFaultAtEveryOperation(t, 7, 3) })
+	if !testing.Short() { // It starts no task, and is slow under the race detector.
+		t.Run("with compactions", func(t *testing.T) { checkFaultAtEveryOperation(t, 7, 3) })
+	}
 }
 
 func checkFaultAtEveryOperation(t *testing.T, stepCount, minBaseCount int) {
