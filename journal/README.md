@@ -44,6 +44,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Gossip with 32 rings](decisions/gossip.md)
 - [Exchanges and gossip in proportion to the change](decisions/table-exchanges.md)
 - [A table of 40,000 members](decisions/member-table.md)
+- [The member table as an immutable base with an overlay](decisions/member-base.md)
 - [Founders named by a signed hash](decisions/founders-base.md)
 - [A log in place of rewrites of the member table](decisions/member-log.md)
 - [Activating beside a silent member](decisions/silent-subjects.md)

@@ -4,7 +4,7 @@
 
 The network file listed every founder: 45 MB for 40,000 on 32 rings. Every node and command parsed it, and a registrar sent it in one message of 4 MiB.
 Among 40,000 real founders, a registrar of 216cdb68 answered `the network file has 40343096 bytes, and a message at most 4194304`.
-The [mapped member table](member-table.md) did not help by itself, because each node still parsed the list, encoded it and wrote its own base.
+The [mapped member table](member-base.md) did not help by itself, because each node still parsed the list, encoded it and wrote its own base.
 
 ## Decision
 
