@@ -1,11 +1,15 @@
 package cluster_test
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -59,6 +63,12 @@ func TestNetworkThatNamesItsFoundersByAHash(t *testing.T) {
 	requireNoError(t, errors.Join(os.Link(cluster.GetNetworkPath(), networkPath), os.WriteFile(filePath, []byte("content"), 0o644)))
 	runCommand(t, "put", "--gateway", founders[8].Gateway, "--receipt", receiptPath, filePath)
 	runCommand(t, "receipt", "verify", "--network", networkPath, receiptPath)
+	document, err := connectClient(t, founders[8]).GetReceipt(createContext(t), records[0].Key)
+	networkFile, readErr := os.ReadFile(networkPath)
+	requireNoError(t, errors.Join(err, readErr))
+	if verdicts, err := client.VerifyReceipt(networkFile, document); err != nil || verdicts[0].NotaryCount == 0 {
+		t.Errorf("VerifyReceipt returned %+v and error %v, expected a notarized record", verdicts, err)
+	}
 	runCommand(t, "prune-log", "fetch", "--all", "--gateway", founders[8].Gateway, logs)
 	verify := []string{"prune-log", "verify", "--network", networkPath, logs}
 	runCommand(t, verify...)
@@ -89,5 +99,26 @@ func TestEmptiedFoundersOfABaseStartNoNetwork(t *testing.T) {
 		if requireNoError(t, err); status.Voting {
 			t.Errorf("%s votes without a member table", node.Name)
 		}
+	}
+}
+
+func TestSignalDuringTheFetchOfTheFoundersIsNoFailure(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithBase(t, time.Hour)
+	founders := cluster.listNodes()
+	cluster.runDevnet(append([]string{"pause"}, listNames(founders[:3])...)...)
+	cluster.runDevnet("kill", founders[8].Name)
+	requireNoError(t, os.Remove(filepath.Join(founders[8].DataDirectory, founderfile.Name)))
+	process := exec.CommandContext(createContext(t), binaryPath, "node", "--data-dir", founders[8].DataDirectory)
+	output, err := process.StderrPipe()
+	requireNoError(t, errors.Join(err, process.Start()))
+	var log strings.Builder
+	for lines := bufio.NewScanner(output); lines.Scan(); log.WriteString(lines.Text()) {
+		if strings.Contains(lines.Text(), "fetching the founders' file") {
+			requireNoError(t, process.Process.Signal(syscall.SIGTERM))
+		}
+	}
+	if err := process.Wait(); err != nil || !strings.Contains(log.String(), "fetching") {
+		t.Errorf("the node has ended with error %v, expected exit code 0 during the fetch; its log is %s", err, &log)
 	}
 }

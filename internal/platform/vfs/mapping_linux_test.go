@@ -3,6 +3,7 @@ package vfs
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -10,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // mapNewFile returns the mapping of a new file with random content. prepare receives its path first.
@@ -98,4 +101,28 @@ func TestChangeAfterAnExpiredLeaseIsReported(t *testing.T) {
 		}
 		runtime.KeepAlive(mapping)
 	}
+}
+
+// A process that resumes after lease-break-time runs all of its goroutines, and not only the one that handles SIGIO.
+func TestKnownBugChangeAfterAnExpiredLeaseIsVisible(t *testing.T) {
+	path, content, mapping := mapNewFile(t, func(string) {})
+	if !mapping.IsShared {
+		t.Skip("the filesystem grants no lease, or the process may lock no memory")
+	}
+	releaseLeases(func(leased *leasedPages) bool {
+		if leased.file.Name() != path {
+			return false
+		}
+		_, err := leased.file.controlLease(unix.F_SETLEASE, unix.F_UNLCK)
+		return err == nil
+	})
+	if err := os.WriteFile(path, make([]byte, len(content)), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if !bytes.Equal(mapping.Content, content) {
+		symptom = errors.New("the mapping has the new content of its file")
+	}
+	runtime.KeepAlive(mapping)
+	knownbug.Expect(t, "expired-lease-of-a-base", symptom)
 }

@@ -110,7 +110,10 @@ func Run(ctx context.Context, options Options) error {
 		FS: disk, Logger: logger, Network: credentials.Network, Certificate: credentials.Certificate,
 		DataDirectory: options.DataDirectory, NetworkPath: options.NetworkPath, Transport: link.transport, Contacts: bootstrap,
 	})
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		logger.Info("node is stopping", "cause", context.Cause(ctx))
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("start node in %s: %w", options.DataDirectory, err)
 	}
 	running, err := node.Start(node.Config{
