@@ -19,6 +19,9 @@ func init() {
 		{"surplus may remain", detectByVerdict, []edit{{checks, "excessCount > 0", "excessCount < 0"}}},
 		{"no copy needs to be tracked", detectByVerdict, []edit{{checks, "counts[results.TrackedCopyCount] == 0", "counts[results.TrackedCopyCount] < 0"}}},
 		{"a repetition undoes a wrong answer", detectByVerdict, []edit{{checks, "else if file.Outcome.HasWrongAnswer", "else if false"}}},
+		{"a resumed node prolongs a repair", detectByTest("lab/scale/report", "TestResumedNodesAreNoPartOfARepair"), []edit{
+			{"lab/scale/report/phases.go", "results.StateDown|results.StatePaused, from-resumptionDelay", "results.StateDown, from-resumptionDelay"},
+		}},
 		{"a restart explains any later eviction", detectByTest("lab/scale", "TestARestartExplainsNoReturnAfterALease"), []edit{{node, "&& !status.LacksLease", "&& false"}}},
 		{"a node may exit between runs", detectBetweenRuns, []edit{{processes, "node.PID == 0 && isHostUp", "node.PID < 0 && isHostUp"}}},
 		{"a node may be evicted between runs", detectBetweenRuns, []edit{{processes, "count > 0", "count < 0"}}},

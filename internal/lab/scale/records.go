@@ -22,8 +22,9 @@ const (
 	maxBulkEntryCount = 10
 	// missingKeyCount unwritten keys are read by Verify, of which at least half must get 404.
 	missingKeyCount = 100
-	// Verify gives up after maxUnreadCount records that it could not read, each of which takes 20 s of retries.
-	maxUnreadCount = 100
+	// Verify gives up after maxUnreadCount records that it could not read. It retries each for at most readRetryTimeout,
+	// because in a collapsed network every attempt takes 30 s.
+	maxUnreadCount, readRetryTimeout = 100, 50 * time.Second
 )
 
 // newBulkWorkload returns a workload that enters through the host's first running nodes.
@@ -81,12 +82,14 @@ func (h *Host) Verify(ctx context.Context, clientCount int) error {
 		var reporter sync.WaitGroup
 		reporter.Go(func() {
 			for sleepUntil(reading, time.Now().Add(10*time.Second)) {
-				h.printProgress("read %d of %d records", nextIndex.Load(), len(keys))
+				h.printProgress("requested %d of %d records, and gave up on %d", nextIndex.Load(), len(keys), unreadCount.Load())
 			}
 		})
 		reads := load.RunClosedLoop(reading, clientCount, len(keys), func() error {
 			key := keys[nextIndex.Add(1)-1]
-			err := load.RetryOperation(reading, func() error {
+			retrying, stopRetries := context.WithTimeout(reading, readRetryTimeout)
+			defer stopRetries()
+			err := load.RetryOperation(retrying, func() error {
 				attemptCount.Add(1)
 				return workload.ReadRecord(driver, key)
 			})

@@ -15,6 +15,8 @@ import (
 const (
 	// surplusDelay is the time after an event's last activation in which new surplus still counts as that event's.
 	surplusDelay = 30
+	// resumptionDelay is the time in which a resumed node is expected to be synchronized.
+	resumptionDelay = 10
 	// listedNodeCount of the last nodes are named.
 	listedNodeCount = 5
 	// A condition explains a late node if it has lasted for causeFraction of that node's time.
@@ -62,7 +64,11 @@ func (r *reporter) printPhases(phases ...*phase) {
 	r.printHeader("Phase", "Nodes", "Half; 90%; last, s", "Unfinished")
 	for _, next := range phases {
 		unfinished := slices.DeleteFunc(slices.Clone(next.finishes), func(node finish) bool { return !math.IsInf(node.time, 1) })
-		r.printRow(next.name, fmt.Sprint(len(next.finishes)), formatNumbers(next.getTime(0.5)-next.start, next.getTime(0.9)-next.start, next.getTime(1)-next.start), fmt.Sprint(len(unfinished)))
+		times := formatNumbers(next.getTime(0.5)-next.start, next.getTime(0.9)-next.start, next.getTime(1)-next.start)
+		if len(next.finishes) == 0 {
+			times = "not observed"
+		}
+		r.printRow(next.name, fmt.Sprint(len(next.finishes)), times, fmt.Sprint(len(unfinished)))
 	}
 }
 
@@ -103,7 +109,11 @@ func (r *reporter) reportEvents(current *run) {
 		switch event.Kind {
 		case results.EventLoss:
 			r.printLine("\n### %d nodes stop at %.0f s", len(nodes), from)
-			repaired := current.measurePhase("**Others synchronized again**", results.StateUnsynchronized, from, current.listNodes(), newFixedCutoff(findNextStart(from)))
+			// A node is also unsynchronized after its own pause or start, at any time, which would hide the end of the repair.
+			others := slices.DeleteFunc(current.listNodes(), func(index int) bool {
+				return current.histories[index].sumTime(results.StateDown|results.StatePaused, from-resumptionDelay, findNextStart(from)) > 0
+			})
+			repaired := current.measurePhase("**Others synchronized again**", results.StateUnsynchronized, from, others, newFixedCutoff(findNextStart(from)))
 			r.printPhases(repaired)
 			r.printHeader("Figure", "Value")
 			r.printWork(current, repaired, findNextStart(from))

@@ -153,3 +153,16 @@ func TestANewProcessOfTheDriverEndsNoEpisode(t *testing.T) {
 		t.Errorf("got the episodes %v, expected one without an end", episodes)
 	}
 }
+
+func TestResumedNodesAreNoPartOfARepair(t *testing.T) {
+	f := newFixture()
+	f.run.Plan.Events, f.run.EventNodes = []results.Event{{Kind: results.EventLoss, At: 10 * time.Second, Duration: 80 * time.Second}}, [][]int{nil}
+	f.addTransitions(results.NewTransition(0, results.StateUnsynchronized, 40, 0), results.NewTransition(0, 0, 45, 0))
+	f.addTransitions(results.NewTransition(1, results.StatePaused, 70, 0), results.NewTransition(1, results.StateUnsynchronized, 80, 0), results.NewTransition(1, 0, 82, 0))
+	text, _ := f.writeReport()
+	for _, expected := range []string{"| **Others synchronized again** | 1 | 35; 35; 35 |", "| **Surplus freed** | 0 | not observed |"} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("expected %q in:\n%s", expected, text)
+		}
+	}
+}
