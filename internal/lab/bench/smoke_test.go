@@ -71,7 +71,7 @@ func TestBenchmarksCompleteAtTinySizes(t *testing.T) {
 		{"paused-deposit", PausedDeposit{NodeCount: 8, PausedCount: 3, FileCount: 50, MinPause: 300 * time.Millisecond, MaxPause: 600 * time.Millisecond, Workloads: []string{"put"}},
 			[]string{"put_put_unpaused_seconds", "put_restore_paused_seconds", "put_check_paused_seconds", "put_receipt_paused_seconds"}},
 		{"deep", Deep{RecordCount: 1000, SurplusCount: 200, RecordSize: 1 << 10, ScaleFactor: 2}, []string{"deletion_count", "peak_resident_mib_growth"}},
-		{"members", Members{MemberCount: 250, DepartureCount: 250, DayCount: 365, ReturnFraction: 0.5, ChurnFraction: 100, Duration: time.Second, MassFraction: 0.1, ProcessorCount: 1, Hour: 2 * time.Minute},
+		{"members", Members{MemberCount: 500, DepartureCount: 500, DayCount: 365, ReturnFraction: 0.5, ChurnFraction: 100, Duration: time.Second, MassFraction: 0.1, ProcessorCount: 1, Hour: 2 * time.Minute},
 			[]string{"first_table_seconds", "start_seconds", "download_mb", "churn_socket_count", "mass_summarize_calls", "private_mib", "disk_mb"}},
 		{"events", Events{NodeCount: 8, RecordCount: 100, RoundCount: 1, Hour: 12 * time.Second, IdleDuration: 200 * time.Millisecond},
 			[]string{"start_handshakes", "start_cpu_seconds", "join_gossip_calls", "eviction_evict_calls", "final_pss_mib"}},
