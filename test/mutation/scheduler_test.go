@@ -8,6 +8,9 @@ func init() {
 		{"late replies on a scarce processor leave the window wide", detectByTest("platform/qos", "TestLimitStaysNarrowUntilRepliesArePrompt"), []edit{
 			{"platform/qos/adaptivelimit.go", "return cmp.Or(l.ceiling, count)", "return count"},
 		}},
+		{"a past scarcity narrows the window for good", detectByTest("platform/qos", "TestLateRepliesAloneDoNotKeepTheLimitNarrow"), []edit{
+			{"platform/qos/adaptivelimit.go", "case now >= l.ceilingExpiresAt:", "case false:"},
+		}},
 		{"slots expire while their work waits for a processor", detectByTest("platform/qos", "TestScarceProcessorAdmitsFewComparisonsForLonger"), []edit{
 			{"platform/qos/slots.go", "slotDelayFactor = 16", "slotDelayFactor = 0"},
 		}},

@@ -3,6 +3,8 @@ package qos
 import (
 	"cmp"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	lateReplyDivisor = 16
 	// While processors are scarce, a reply that has waited for over maxScarceQueueDelay halves the limit, also below its smallest size.
 	maxScarceQueueDelay = 500 * time.Millisecond
+	// That ends ceilingLifetime after the scarcity, because the replies of distant peers may always be as late.
+	ceilingLifetime = time.Minute
 )
 
 // adaptiveLimit bounds the unanswered requests of a class, so that the queues which they cause stay far shorter than a lease.
@@ -26,7 +30,8 @@ type adaptiveLimit struct {
 	shortestRoundTrip time.Duration
 	// ceiling, unless zero, bounds the limit. The scheduling delay alone cannot do that: a kernel runs a process that has waited for replies first,
 	// so the delay is short whenever the limit has been narrow.
-	ceiling int
+	ceiling          int
+	ceilingExpiresAt sched.Instant
 }
 
 func (l *adaptiveLimit) addRoundTrip(idleRoundTrip time.Duration) {
@@ -43,9 +48,14 @@ func (l *adaptiveLimit) countSlots(minCount int) int {
 	return cmp.Or(l.ceiling, count)
 }
 
-// adjustCeiling takes a reply that leaves usedCount slots in use. Only scarce processors start a ceiling, and prompt replies raise it until it ends.
-func (l *adaptiveLimit) adjustCeiling(queueDelay time.Duration, isScarce bool, usedCount, minCount int) {
+// adjustCeiling takes a reply at now that leaves usedCount slots in use. Only scarce processors start a ceiling, and prompt replies raise it until it ends.
+func (l *adaptiveLimit) adjustCeiling(now sched.Instant, queueDelay time.Duration, isScarce bool, usedCount, minCount int) {
+	if isScarce {
+		l.ceilingExpiresAt = now.Add(ceilingLifetime)
+	}
 	switch {
+	case now >= l.ceilingExpiresAt:
+		l.ceiling = 0
 	case l.ceiling == 0 && !isScarce:
 	case queueDelay > maxScarceQueueDelay:
 		l.ceiling = max(cmp.Or(l.ceiling, usedCount)/2, minCount)

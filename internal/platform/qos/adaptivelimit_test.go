@@ -52,6 +52,19 @@ func TestLimitStaysNarrowUntilRepliesArePrompt(t *testing.T) {
 	})
 }
 
+func TestLateRepliesAloneDoNotKeepTheLimitNarrow(t *testing.T) {
+	runScheduler(t, 0, func(s *Scheduler) {
+		s.SetLeaseDuration(5 * time.Minute)
+		setSchedulingDelay(s, longDelay)
+		countAdmissions(s, 30, 1, 0, time.Second)
+		setSchedulingDelay(s, 0)
+		sched.Sleep(s.runtime, ceilingLifetime)
+		if counts, expected := countAdmissions(s, 30, 1, 0, time.Second), []int{2, 28}; !slices.Equal(counts, expected) {
+			t.Errorf("%v requests ran per round trip long after a scarcity, expected %v", counts, expected)
+		}
+	})
+}
+
 func TestAdaptiveLimit(t *testing.T) {
 	for _, testCase := range []struct {
 		name                                    string

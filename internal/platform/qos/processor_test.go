@@ -189,19 +189,20 @@ func TestLoadIsTheLongerDelayAndIgnoresOnePause(t *testing.T) {
 }
 
 func TestScarcityOutlastsSlowSamplesAndOnePromptOne(t *testing.T) {
-	const delay = 2 * limitLifetime
-	sampleCount := 0
-	g := newMeteredGovernor(t, func(sched.Instant) time.Duration {
-		if sampleCount++; sampleCount%4 == 0 {
-			return 0
-		}
-		return delay
-	})
-	g.repeatStep(1, func() { g.work.Yield(WorkHandler, 1) })
-	g.scheduler.RunFor(3 * delay)
-	for range 600 {
-		if g.scheduler.RunFor(100 * time.Millisecond); g.work.GetLoad() != delay {
-			t.Fatalf("GetLoad() = %v after %d samples, expected %v", g.work.GetLoad(), sampleCount, delay)
+	const longestDelay = 2 * limitLifetime
+	delay := longestDelay
+	g := newMeteredGovernor(t, func(sched.Instant) time.Duration { return delay })
+	takeSample := func() {
+		g.process.Go(g.work.NoteFailedCall)
+		g.scheduler.RunFor(sampleInterval + delay + time.Millisecond)
+	}
+	takeSample()
+	takeSample()
+	for _, delay = range []time.Duration{longestDelay, 0} {
+		g.scheduler.RunFor(limitLifetime)
+		loadBefore := g.work.GetLoad()
+		if takeSample(); loadBefore != longestDelay || g.work.GetLoad() != longestDelay {
+			t.Errorf("the load was %v before a sample of %v and %v after it, expected %v", loadBefore, delay, g.work.GetLoad(), longestDelay)
 		}
 	}
 }

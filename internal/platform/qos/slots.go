@@ -82,7 +82,7 @@ func (q *slotQueue) release(finished *admission) (hasWaiters bool) {
 		q.admitted, q.usedCount = slices.Delete(q.admitted, index, index+1), q.usedCount-finished.slotCount
 		if queueDelay := q.scheduler.runtime.Now().Sub(finished.admittedAt) - finished.IdleRoundTrip; q.policy.isAdaptive {
 			q.adaptive.addReply(queueDelay, len(q.admitted), len(q.waiting))
-			q.adaptive.adjustCeiling(queueDelay, q.scheduler.IsProcessorScarce(), q.usedCount, q.policy.scarceSlotCount)
+			q.adaptive.adjustCeiling(q.scheduler.runtime.Now(), queueDelay, q.scheduler.IsProcessorScarce(), q.usedCount, q.policy.scarceSlotCount)
 		}
 	}
 	q.admitAfterRelease()
