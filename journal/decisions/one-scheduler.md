@@ -68,6 +68,9 @@ It replaces the yield policies, the retry budget, the pools of transfer slots, a
 The last change cut the connections that were closed again from 18 to 10, against 49 without any. The three changes of the third row were not separated.
 A node still needs about twice the time that it needs among 130. Heartbeats, the collector and status requests go on for as long as the start takes, and a node here has 0.4% of a core.
 
+On the loaded machine, 200 nodes with `hour` = 1h took 117 core-seconds with all changes. Before them, 200 with `hour` = 3m took 112 on a quieter one, so no gain is shown at that size.
+When 24 of 160 nodes with `hour` = 1m on 2 cores were evicted and returned, all voted after 81 s, and no other lease lapsed (one run, without a control). Read latency during repairs was not measured.
+
 ## What failed
 
 - **The scheduling delay alone as the limit of requests.** A kernel runs a process that has waited first, so the delay is short whenever the window has been narrow. The window then opened to 20 to 38 slots. Late replies now halve it, and only prompt ones raise it.
@@ -84,3 +87,9 @@ A node still needs about twice the time that it needs among 130. Heartbeats, the
 
 A newcomer still makes 513 handshakes. A node that serves clients still keeps `peers.max_connections` others. The idle limit now spares the connections of the last minute's comparisons, which only a test shows.
 With few routine probes, a single group with 3 members down takes longer to show while others are stalled. That was not measured.
+
+## An absent vote in a simulator script
+
+`TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` got an absent vote for a saved record on 1 of 160 seeds with these changes (151), and on 1 of 32 without the window of rings. Before them it passed 150 of 150.
+The script is that of `TestKnownBugOutdatedTablesHideAnEvictedHolder`, with 3 joins that are meant to mark the restored tables as outdated. My reading, which I have not verified: a node does not miss an activation that arrives once its table is current, and such a seed then meets that known bug.
+No rule changed here, and a canceled query is one whose answer the comparison had ignored.
