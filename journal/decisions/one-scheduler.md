@@ -90,6 +90,6 @@ With few routine probes, a single group with 3 members down takes longer to show
 
 ## An absent vote in a simulator script
 
-`TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` got an absent vote for a saved record on 1 of 160 seeds with these changes (151), and on 1 of 32 without the window of rings. Before them it passed 150 of 150.
+`TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` got an absent vote for a saved record on 1 of 160 seeds with these changes (151), and on 1 of 32 without the window of rings. It also does without these changes, on seeds 269 and 287 of up to 499.
 The script is that of `TestKnownBugOutdatedTablesHideAnEvictedHolder`, with 3 joins that are meant to mark the restored tables as outdated. My reading, which I have not verified: a node does not miss an activation that arrives once its table is current, and such a seed then meets that known bug.
 No rule changed here, and a canceled query is one whose answer the comparison had ignored.
