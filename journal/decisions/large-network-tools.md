@@ -71,3 +71,41 @@ So a limit near the budget of 60 MiB would turn the event into a collapse, and w
 
 It was proved on 10 loopback hosts with 200 founders and `hour` = 2m: a start, the loss and return of a domain whose driver was killed and started again, a join, a burst, and 10 minutes of 20% churn with a random loss.
 The report was valid, with 4,017 records read back, 29,868 deletions verified, and 7 copies of each record. It has not run on separate machines.
+
+## Review
+
+A model that had not written the tools read them, and followed the manual in 5 network namespaces with host names, `--derive` and a directory for each host. A proxy in front of an entry node changed the answers.
+
+| Fault, on 12 founders and 2 joiners | Verdict |
+| --- | --- |
+| None | Valid |
+| One flipped bit; one false 404; one 503; 5% of a host's reads delayed by 1.3 s | Void, each for that cause |
+| A node killed, or paused until its eviction, during a run | Void |
+| Two prune logs deleted; every store and table deleted; one host's results deleted | Void |
+| A node killed, or evicted, **between two steps** | Unnoticed, because the next run restarted it and skipped its log. A preload is such a time, and so is a start after the machine's own nodes are synchronized. Now void: `processes.json` hands each process and log offset to the next step. |
+| One machine ended halfway | Unnoticed, and the others' later reads were not judged. Now void. |
+| Every upload of a host refused | Now void above half of all requests of a kind |
+
+Reading found more that could not fail, each now with a test and a mutation:
+
+- An eighth copy at the end was only printed.
+- If every host lost an entry node, no request was judged.
+- If no node had listed its keys in time, the audit required no log entry.
+- A restart without an eviction excused the node's next eviction, at any later time.
+- Members that had long been evicted counted towards the 3 absent ones that excuse a failed read.
+
+"Others synchronized again" gave 23 s where no eviction could precede 30 s: it timed the nodes that had been resumed. It now omits nodes that were paused or stopped. A phase without nodes read "0; 0; 0".
+Where every read got 503, `verify` retried each record for over 80 s, because only its sleeps counted. It now takes 53 s, and gives up after 214 s; no test covers that timeout.
+Under `--churn`, "Surplus freed" still includes other departures' surplus, because a status does not say which event caused it.
+
+What held:
+
+- 5 hosts offered 150 uploads/s each, with no late request. With its entry node frozen for 40 s, a driver had 6,100 sockets, 12 threads and 190 MB.
+- 40 founders in 5 domains, with churn, the loss of a domain, and that host's driver killed and restarted: valid, with the 16 returns that the logs have.
+- A start of 160 of 40,000 founders never synchronized, and left its phases, costs, calls and problems in 3 kB. Its error now has a node's reason. A report of synthetic results from 250 machines and 45 minutes took 9 s.
+- A read p99 and the freed bytes, recomputed from the result files, matched the report. `/proc` gave the 0.41%, 43 MiB and 421 sockets that `bench members` printed for 4,000 founders.
+- Directories that 216cdb68 created and ran, local and distributed, work with this build's `devnet` commands. 216cdb68 also runs a small directory of this build's `devnet create`.
+- With fewer swaps, `SpreadFounders` puts no 3 members of a domain in a group: 10,000 and 40,000 founders in 10 domains, and 10,001 in 4, 40,001 in 5 and 10,007 in 13. In 10 domains, the mean number of neighbours is 381.7 at 4,000, 382.6 at 10,000 and 382.9 at 40,000, of at most 384.
+
+The smoke test of `bench members` requires more figures than before, but had half the members. It has 500 again, for 2 s more.
+No network with a version 4 file has run whole under the driver, and no power loss has dropped unsynced writes.

@@ -23,7 +23,7 @@ const (
 	// missingKeyCount unwritten keys are read by Verify, of which at least half must get 404.
 	missingKeyCount = 100
 	// Verify gives up after maxUnreadCount records that it could not read. It retries each for at most readRetryTimeout,
-	// because in a collapsed network every attempt takes 30 s.
+	// because in a collapsed network an attempt can take 30 s.
 	maxUnreadCount, readRetryTimeout = 100, 50 * time.Second
 )
 
