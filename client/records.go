@@ -16,7 +16,13 @@ type putItem struct {
 	key    Key
 	data   []byte
 	result WriteResult
+	// admitRetry may be nil. It applies once isAttempted is set.
+	admitRetry  RetryAdmission
+	isAttempted bool
 }
+
+// RetryAdmission blocks until a queued record may be sent again. The client calls release after that attempt.
+type RetryAdmission func(context.Context) (release func(), err error)
 
 func countUploadSlots(item *putItem) int { return max(len(item.data)/uploadSlotBytes, 1) }
 
@@ -30,15 +36,28 @@ func (c *Client) Put(ctx context.Context, data []byte) (result WriteResult, err 
 
 // StartPut is the Start form of Put. It reports every error.
 func (c *Client) StartPut(ctx context.Context, data []byte, report func(WriteResult, error)) {
+	c.StartPutWithAdmission(ctx, data, nil, report)
+}
+
+// StartPutWithAdmission is StartPut for a caller that fits its uploads to its link, which the retries must then share. admitRetry may be nil.
+func (c *Client) StartPutWithAdmission(ctx context.Context, data []byte, admitRetry RetryAdmission, report func(WriteResult, error)) {
 	if len(data) > MaxRecordSize {
 		report(WriteResult{}, fmt.Errorf("%w: record has %d bytes, the limit is %d bytes", ErrTooLarge, len(data), MaxRecordSize))
 		return
 	}
-	_ = c.puts.start(ctx, []*putItem{{key: ComputeKey(data), data: data}}, func(item *putItem, err error) { report(item.result, err) }) // attemptPut returns none.
+	_ = c.puts.start(ctx, []*putItem{{key: ComputeKey(data), data: data, admitRetry: admitRetry}}, func(item *putItem, err error) { report(item.result, err) }) // attemptPut returns none.
 }
 
 func (c *Client) attemptPut(ctx context.Context, items []*putItem) ([]error, error) {
 	item := items[0]
+	if item.isAttempted && item.admitRetry != nil {
+		release, err := item.admitRetry(ctx)
+		if err != nil {
+			return []error{err}, nil
+		}
+		defer release()
+	}
+	item.isAttempted = true
 	result, err := sendRequestForJSON[WriteResult](ctx, c, request{scope: scopeRecord, method: http.MethodPut, path: "/v1/records/" + item.key.String(), body: item.data})
 	if err == nil && result.Key != item.key {
 		err = fmt.Errorf("%w: gateway acknowledged key %s, expected %s", ErrHashMismatch, result.Key, item.key)

@@ -17,6 +17,9 @@ func init() {
 		{"a fallback waits for a busy gateway again", detectByTest("cli/archive", "TestBusyGatewayFailsAnUploadAfterOneRetryTimeout"), []edit{
 			{"cli/archive/uploader.go", " && !errors.Is(err, client.ErrRetryTimeout)", ""},
 		}},
+		{"retries have slots of their own", detectByTest("cli/archive", "TestRetriesShareTheSlotsOfFirstAttempts"), []edit{
+			{"../client/records.go", "item.isAttempted = true", ""},
+		}},
 		{"retries end with their count", detectByTest("../client", "TestRecordCallsOutlastAnOutageUpToTheRetryTimeout"), []edit{
 			{"../client/retry.go", " && time.Since(firstFailedAt) >= c.getRetryTimeout()", ""},
 		}},

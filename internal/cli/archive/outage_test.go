@@ -247,3 +247,52 @@ func TestRestoreFromAClosedPortFailsWithinSeconds(t *testing.T) {
 		}
 	})
 }
+
+// Twice the uploads in transfer would all miss the gateway's timeout on a slow link.
+func TestRetriesShareTheSlotsOfFirstAttempts(t *testing.T) {
+	const fileCount, slotsPerFile, expectedCount, stallDuration = 40, 2, 4, 5 * time.Second
+	f := newFixture(t)
+	for index := range fileCount {
+		writeFile(fmt.Sprintf("input/%d", index), strings.Repeat(fmt.Sprintf("%02d", index), slotsPerFile*slotBytes/2))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		activeCount, peakCount, startedAt := 0, 0, time.Now()
+		addActive := func(count int) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			activeCount += count
+			peakCount = max(peakCount, activeCount)
+		}
+		f.node.BeforeWrite = func(record.Key) error {
+			addActive(1)
+			defer addActive(-1)
+			if time.Sleep(time.Second); time.Since(startedAt) < stallDuration {
+				return errStalledGroup
+			}
+			return nil
+		}
+		options := PutOptions{UploadOptions: UploadOptions{Parallelism: expectedCount * slotsPerFile, Force: true}}
+		if err := Put(t.Context(), f.newBubbleClient(func() bool { return false }), f.resetConsole(), []string{"input"}, options); err != nil || peakCount != expectedCount {
+			t.Errorf("Put returned %v with up to %d concurrent uploads, expected success with %d", err, peakCount, expectedCount)
+		}
+	})
+}
+
+func TestRetriesLeaveHalfOfTheSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 8
+		slots := newUploadSlots(capacity)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		retryCount := 0
+		for ; retryCount < capacity; retryCount++ {
+			if _, err := slots.acquireForRetry(ctx, 1); err != nil {
+				break
+			}
+		}
+		if retryCount != capacity/2 {
+			t.Errorf("%d retries have started, expected %d", retryCount, capacity/2)
+		}
+	})
+}

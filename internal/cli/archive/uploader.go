@@ -278,7 +278,9 @@ func (u *uploader) startUploads(ctx context.Context, items []*upload, report fun
 			if err := cmp.Or(batchErr, u.getQuotaRefusal()); err != nil {
 				report(item, err)
 			} else {
-				u.gateway.StartPut(ctx, item.Data, func(_ client.WriteResult, err error) { report(item, err) })
+				slotCount := max(len(item.Data)/slotBytes, 1)
+				admitRetry := func(ctx context.Context) (func(), error) { return u.slots.acquireForRetry(ctx, slotCount) }
+				u.gateway.StartPutWithAdmission(ctx, item.Data, admitRetry, func(_ client.WriteResult, err error) { report(item, err) })
 			}
 			return nil
 		})

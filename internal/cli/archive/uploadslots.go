@@ -15,7 +15,8 @@ const overdueFactor = 3
 // so an overdue request passes its slots on. As many slots again may be overdue.
 type uploadSlots struct {
 	capacity int64
-	free     *semaphore.Weighted
+	// freeForRetries leaves half of free to the first attempts, however many records are stalled.
+	free, freeForRetries *semaphore.Weighted
 
 	mutex sync.Mutex // Protects the fields below.
 	// active has the requests that hold slots, oldest first.
@@ -30,7 +31,21 @@ type slotRequest struct {
 }
 
 func newUploadSlots(capacity int) *uploadSlots {
-	return &uploadSlots{capacity: int64(capacity), free: semaphore.NewWeighted(int64(capacity))}
+	return &uploadSlots{capacity: int64(capacity), free: semaphore.NewWeighted(int64(capacity)), freeForRetries: semaphore.NewWeighted(int64(capacity+1) / 2)}
+}
+
+// acquireForRetry is acquire for a repeated upload.
+func (s *uploadSlots) acquireForRetry(ctx context.Context, slotCount int) (release func(), err error) {
+	retrySlotCount := min(int64(slotCount), (s.capacity+1)/2)
+	if err := s.freeForRetries.Acquire(ctx, retrySlotCount); err != nil {
+		return nil, err
+	}
+	releaseShared, err := s.acquire(ctx, slotCount)
+	if err != nil {
+		s.freeForRetries.Release(retrySlotCount)
+		return nil, err
+	}
+	return func() { releaseShared(); s.freeForRetries.Release(retrySlotCount) }, nil
 }
 
 // acquire waits for slotCount slots, or all of them if there are fewer. The caller calls release once.
