@@ -20,6 +20,9 @@ func init() {
 		{"retries have slots of their own", detectByTest("cli/archive", "TestRetriesShareTheSlotsOfFirstAttempts"), []edit{
 			{"../client/records.go", "item.isAttempted = true", ""},
 		}},
+		{"an export waits for the child in its own slot", detectByTest("cli/archive", "TestExportGoesOnBesideStalledLargeFiles"), []edit{
+			{"storage/tree/export.go", "hasSlot <- x.slots.Acquire(childRunning, 1) == nil", "isAcquired := x.slots.TryAcquire(1)\nif hasSlot <- isAcquired; !isAcquired {\n<-childRunning.Done()\n}"},
+		}},
 		{"retries end with their count", detectByTest("../client", "TestRecordCallsOutlastAnOutageUpToTheRetryTimeout"), []edit{
 			{"../client/retry.go", " && time.Since(firstFailedAt) >= c.getRetryTimeout()", ""},
 		}},

@@ -24,6 +24,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/core/schema"
 	"github.com/fenwick-commons/fenwick/internal/server/gateway"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 var errStalledGroup = &api.QuorumError{Err: api.ErrUnavailable, Members: []api.BlockingMember{{Position: client.Position{0xab}}}}
@@ -295,4 +296,47 @@ func TestRetriesLeaveHalfOfTheSlots(t *testing.T) {
 			t.Errorf("%d retries have started, expected %d", retryCount, capacity/2)
 		}
 	})
+}
+
+// exportBesideStalledFiles returns an error unless an export reads all other large files while those from firstIndex to lastIndex are stalled.
+func exportBesideStalledFiles(t *testing.T, firstIndex, lastIndex int) (symptom error) {
+	const fileCount, stallDuration = 48, 10 * time.Minute
+	f := newFixture(t)
+	indexByKey := map[record.Key]int{}
+	for index := range fileCount {
+		content := strings.Repeat(fmt.Sprintf("%02d", index), client.MaxBatchRecordSize)
+		writeFile(fmt.Sprintf("input/%02d", index), content)
+		indexByKey[record.ComputeKey([]byte(content))] = index
+	}
+	root := f.importPath(t, "input", ImportOptions{})
+	synctest.Test(t, func(t *testing.T) {
+		var earlyCount atomic.Int64
+		startedAt := time.Now()
+		f.node.BeforeRead = func(key record.Key) error {
+			index, isFile := indexByKey[key]
+			if time.Sleep(time.Second); !isFile || time.Since(startedAt) >= stallDuration {
+				return nil
+			} else if index >= firstIndex && index <= lastIndex {
+				return errStalledGroup
+			}
+			earlyCount.Add(1)
+			return nil
+		}
+		must(0, Export(t.Context(), f.newBubbleClient(func() bool { return false }), f.resetConsole(), root, "exported"))
+		if expectedCount := fileCount - (lastIndex - firstIndex + 1); earlyCount.Load() != int64(expectedCount) {
+			symptom = fmt.Errorf("the export read %d files during the stall, expected %d", earlyCount.Load(), expectedCount)
+		}
+	})
+	return symptom
+}
+
+func TestExportGoesOnBesideStalledLargeFiles(t *testing.T) {
+	// The file with index 31 is the first for which no slot is free.
+	if err := exportBesideStalledFiles(t, 1, 31); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugManyStalledFilesPauseAnExport(t *testing.T) {
+	knownbug.Expect(t, "stalled large files", exportBesideStalledFiles(t, 0, 31))
 }

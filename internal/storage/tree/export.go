@@ -184,7 +184,7 @@ func (x *exporter) writeSymlink(entry Entry, name string) error {
 	return err
 }
 
-// startChild writes the entry at link, in another task if a slot is free. isAbsent tells that name cannot exist yet.
+// startChild writes the entry at link, in another task. isAbsent tells that name cannot exist yet.
 func (x *exporter) startChild(ctx context.Context, link Link, name string, isAbsent bool, depth int) error {
 	writeChild := func() error {
 		child, err := x.source.Resolve(ctx, link.CID)
@@ -213,14 +213,17 @@ func (x *exporter) startChild(ctx context.Context, link Link, name string, isAbs
 		})
 		return nil
 	}
-	// Waiting for a free slot could deadlock, because every slot may hold a directory.
-	if !x.slots.TryAcquire(1) {
-		return writeChild()
-	}
-	x.start(func() error {
-		defer x.slots.Release(1)
-		return writeChild()
+	// The child runs in the caller's slot until another is free. Waiting for one first could deadlock, because every slot may hold a directory,
+	// and waiting for the child would let one stalled block stop all later entries.
+	childRunning, endChild := context.WithCancel(ctx)
+	hasSlot := make(chan bool, 1)
+	x.tasks.Go(func() {
+		x.reportError(writeChild())
+		if endChild(); <-hasSlot {
+			x.slots.Release(1)
+		}
 	})
+	hasSlot <- x.slots.Acquire(childRunning, 1) == nil
 	return nil
 }
 
