@@ -316,3 +316,18 @@ With 3 and 4 pending revocations, and 2 more members down, a gateway of this bui
 
 `TestTooFewDomainsGiveWarnings` now repeats its survey until every member has reported, with the same assertions. This is its changer's own verdict: as strict.
 Its one failure left no output, and did not recur in 40 runs at a lowered priority or in 63 starts, some staggered. With processes stopped at random for seconds, 1 or 2 members missed the 4 s of their reports in 5 of 22 surveys, and 3 such members are critical. That is the probable cause.
+
+## The retry queue (de1b0ba6)
+
+Judged by a model that did not write the change.
+
+| Change | Verdict |
+| --- | --- |
+| `WithRetries(0)` in the tests of the client and the commands, in `devnet.Node.NewClient`, and in the clients of the benchmarks and of `fenwick scale` | As strict: it is the earlier default. One case of `client_test.go` no longer pins that default, which changed on purpose. |
+| `WithRetryTimeout(0)` beside a count, in 3 tests of the client and in the commands that do not wait, such as the audit of prune logs | As strict: only the count applies, as before. |
+| The demo's clients kept their count, and so got 15 minutes | **Weaker; restored** with `WithRetryTimeout(0)`. |
+| The commands that `test/cluster` runs got 15 minutes | **Weaker; restored** with `--retry-timeout=0` in `executeCommand`. |
+| The gateway's batch test and the tests of the local token got the new default | **Weaker; restored** with `WithRetries(0)`. |
+| `bench deposit` and the `put` of `bench interfaces` run the commands with default flags | **Slightly weaker; kept**, because they time the defaults, also of binaries without the flag. A stall that outlasts 5 retries now lengthens the reported time, where it voided the run. |
+| `bench paused-deposit` | It hides nothing: it runs each command once, and checks the downloads, the receipt and the disks. |
+| `requestInKeyOrder`'s tests report from other goroutines; the tests of `copyChecker` moved to the client | As strict: the assertions are the same. |

@@ -62,7 +62,7 @@ Without pauses, on the same 12 nodes and 3 cores, in median seconds. The first t
 | `import`, 400 MiB | 4.47 | 4.22 | | |
 | `export`, `check` and `receipt create` of that | 0.95, 1.46, 1.06 | 0.95, 1.36, 1.02 | | |
 
-In the last two columns the ranges overlap, and the client's CPU time is equal within 4%. The slower `import` and `export` of small files in the first two therefore seem to come from other changes, such as the search for private keys and the sync of directories.
+In the last two columns the ranges overlap, and the client's CPU time is equal within 4%. The [review](#review) measured the first two again.
 
 ## Wrong guesses
 
@@ -70,7 +70,47 @@ In the last two columns the ranges overlap, and the client's CPU time is equal w
 - A slow stream can deliver its first window after the gateway has gone down, so that the gateway had never answered. A command now contacts it at its start.
 - A write that the flow controller refused for a stalled group named no members, so its records shared no probe.
 
+## Review
+
+A model that did not write the code read it, and used it on real processes with the real `hour`, on 3 cores of a busy machine.
+
+### Found and fixed
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| **After a stall, an import on a slow uplink failed.** Retries had 16 MiB in transfer beside the 16 MiB of first attempts, so all missed the gateway's minimum rate. | 64 MiB at 10 Mbit/s take 54 s. With 5 of 12 members paused for 40 s, the command sent 208 MiB, and failed with 408 after 175 s. | Retries share the uploader's slots, and take at most half. It then sent 87 MiB, and ended after 73 s. Fewer slots for retries would only have moved the limit, and slowed the end of a stall on fast links. |
+| **A restart behind a port forwarder failed a command.** Such a forwarder closes each new connection, which `net/http` sometimes reports in an error of its own. Any one failure that showed no outage ended a wait. | 1 of 13 commands failed after 2.6 s of an outage of 30 s. | That error is an outage, and other failures count only in a row. |
+| **One stalled file could stop an export.** With no free slot, a directory wrote its next entry itself. | 31 of 47 other files were read, in a test. | The directory goes on once any slot is free. An export of 400 files of 400 kB takes 0.40 s, against 0.41 s. |
+| A check with unreadable records took the gateway's link for itself, for 30 s at a time. | With 8 of 12 paused for good and `--retry-timeout 20s`, it had not ended when it was killed after 150 s. In a test, a healthy key waited 59 s. | It shares the link if silent members used up its time. That run still takes 154 s. |
+| A gateway that stayed busy failed an upload after 60 minutes, because each fallback waited again. | A test | 15 minutes |
+| `restore` from a closed port took 17 s, as at 216cdb68. | | It stops at the first dial whose retries end. |
+
+### What held
+
+Each scenario ran 15 commands at once: `put`, also with `--receipt`; `import` of small files, a large one, stdin and `--into`; `rm`, `diff`, `ls`, `receipt create`, `check` of a manifest and a CID, `export`, also `--car`, and `restore`.
+After exit status 0, a search of the nodes' files found each file's chunks on at least 5. Manifests and verdicts were complete and in order, downloads equal, and receipts valid.
+
+| Scenario | Outage ends after | Last command ends after |
+| --- | --- | --- |
+| 1 ring, nginx, 8 of 12 paused, and the gateway killed for 8 s | 25 s | 30 s |
+| The same with 32 rings and nodes of 216cdb68, without nginx | 25 s | 31 s |
+| 210 nodes, 36 paused, the gateway killed for 5 s, and 1,000 concurrent calls of the Go client | 40 s | 47 s |
+| The gateway paused | 63 s | 66 s |
+| 3 orderly restarts behind nginx | 16 s | 19 s |
+| 3 restarts with the node's own token, and also `import --car` | 25 s | 28 s |
+| All notaries paused | 25 s | 26 s |
+| 1 ring, 3 of 14 killed for good, so that the network must evict them | 600 s and the takeover | 633 s |
+
+- SIGINT ended each waiting command within 0.2 s. A read of an idle stdin delays that, as at 216cdb68.
+- Full groups and an exhausted quota failed within 4 s. Retries used none of a quota.
+- `bench paused-deposit` with its default of 1 GB was valid, with excesses from -16.3 to -0.5 s. The other scenarios shared its cores, and it preceded the fixes.
+  After them, its large workload with 300 MB was valid, with an excess of at most 2.6 s. A run before that was void with 507, because other clusters had filled its filesystem.
+- For 30,000 files of 4 kB, in medians of 9 alternating runs against the client of 216cdb68, `export` takes 1.90 s against 1.86 s, and `import --force` 2.72 s against 2.62 s. The import's 0.16 s of further user time is mostly the search for private keys, which has 7% of its profile. An export of 3,000 directories takes 0.82 s against 0.75 s, probably for [their sync](../bugs/k163-unsynced-output-names.md).
+
 ## Limits
 
+- An export pauses while 32 large files or directories wait, because each holds its read-ahead and descriptors. A read stalls only if all of its holders are silent.
+- The 5 retries of `--retries` outlast a short `--retry-timeout`, because an attempt on a stalled group takes 5 to 30 s. With 20 s, the other commands failed after 31 to 110 s.
+- `get` has only its counted retries: it has no other record to go on with, and no progress to lose.
 - A gateway of 216cdb68 does not report holders that it knows to be down, so `check` can still say `low` there without waiting.
 - The memory of a waiting result is an estimate for each kind, and only that of records was measured.
