@@ -46,6 +46,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [A table of 40,000 members](decisions/member-table.md)
 - [The member table as an immutable base with an overlay](decisions/member-base.md)
 - [Founders named by a signed hash](decisions/founders-base.md)
+- [An independent test of the member table's bases](decisions/member-table-tests.md)
 - [A log in place of rewrites of the member table](decisions/member-log.md)
 - [Activating beside a silent member](decisions/silent-subjects.md)
 - [The member table of an old network](decisions/old-member-table.md)

@@ -331,3 +331,20 @@ Judged by a model that did not write the change.
 | `bench deposit` and the `put` of `bench interfaces` run the commands with default flags | **Slightly weaker; kept**, because they time the defaults, also of binaries without the flag. A stall that outlasts 5 retries now lengthens the reported time, where it voided the run. |
 | `bench paused-deposit` | It hides nothing: it runs each command once, and checks the downloads, the receipt and the disks. |
 | `requestInKeyOrder`'s tests report from other goroutines; the tests of `copyChecker` moved to the client | As strict: the assertions are the same. |
+
+## The member table's bases and the founders' base
+
+Judged by reading, by a model that did not write the changes: 764e3067, 4bbf45a8, b3ff338d, 856cc911, 26010433, a72cb5de and ec4cc543.
+
+| Change | Verdict |
+| --- | --- |
+| Renamed fields, methods and files in tests and mutations | As strict. Each edit disables the same rule. |
+| The tests of rings call `deriveFrom` | As strict. It is a helper over `ChangeRoles`, which the product uses. |
+| The tests of views build from a table, and the inherited panels are asserted | As strict; stricter |
+| `TestEvictionIndexAgreesWithAScan` no longer passes the previous view | Weaker by itself: it builds no index from an earlier one. The comparison with the last release's views in `roster_test.go` covers that. |
+| The mutations "a displaced member does not dial the joiner", "report omits nearby evictions" and "view omits its list of evicted members" have new edits | As strict |
+| "placeholder of a removal is listed" edits only `WalkMembers` | As strict for that list. Its test also asserts `ListSummaries`, whose filter has no mutation. |
+| A network file of version 4 without `founders_base` has another error, and version 5 is refused | As strict |
+| The stable addresses' test has a record with sequence 1 | As strict. A founder's first record has the stable addresses itself. |
+| The compaction schedule's test saves through `SaveChanges`, and a damaged base has an overlay | Stricter |
+| `TestChangesAreSavedWithoutSpaceForABase` counts the saves that wrote a base, and not the writes (ed0bbcd5) | Changed by this judge, and not checked by another. One compaction now repeats its write for each part of the reserve, so two compactions within one save would pass. |

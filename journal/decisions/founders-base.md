@@ -65,6 +65,22 @@ Invitations, with the registrar, its panel and one more founder running on loopb
 A network of 210 running founders with a base and the real `hour` passed the cluster test's steps on 1 and 32 rings: a damaged file, an invited node that became active,
 and receipts and both log verifiers with the network file alone.
 
+## Independent test
+
+By a model that wrote none of the code. [The member table's tests](member-table-tests.md) have the runs and the set-ups.
+
+| Finding | Fix |
+| --- | --- |
+| A directory of a version 4 network started with another network's file and certificate, and its table was overwritten. The table named a base that was now absent, and so was dropped as damaged before its authority was checked. | The authority is checked first, also before `founders.base` is replaced. |
+| With no founder left, a node that had lost the file exited, although its table named running members. | It also asks 64 random members of its saved table. |
+| A symbolic link to the file was refused, unlike one to `network.json`. | It is read, and replaced by a copy. |
+| SIGTERM during the fetch gave exit code 1, and blamed the missing file. | Exit code 0 |
+
+39 nodes fetched the base of 40,000 at once from one source, without a failure. `client.VerifyReceipt` works with the network file alone.
+
+Not fixed, and from reading only: a download starts again at offset 0 when its source fails, and a source that takes almost 30 s for each of 110 pages holds a start for 55 minutes.
+Liars were only run in the unit tests.
+
 ## Recovery snapshots
 
 They have no such limit: nodes fetch them in pages, and the gateway takes 64 MiB. With the same 40,000 founders, one has 19 MB and parses in 44 ms. It has room for 1.4 million other members,
