@@ -21,6 +21,10 @@ After SIGCONT, at least two of the paused ones dereferenced nil in other code be
 
 **`private_mib` leaves out a base that no other process shares**, which is 28 MiB of locked pages among 40,000. By reading, a node whose `RLIMIT_MEMLOCK` is the usual 8 MiB has a private copy, and the systemd units do not raise that.
 
+**Not explained: a late alarm after a recovery.** Among 209 with the real `hour`, `network recover --force --assume-stopped` was followed by kills of half of the nodes, and by `accept-loss --silent`.
+4 minutes later, 82 of the 107 nodes that had not restarted raised `possible_loss` for those 9 members, and 6% of unwritten keys got 503. It cleared by itself within 2 minutes, and all 7,125 records were read back.
+The alarm's text fits comparisons that still used the state from before the statement. The cores were overloaded. With 14 nodes and an `hour` of 3 minutes, neither release shows it, so it has no test and may not be new.
+
 ## What held
 
 | Run | Result |
