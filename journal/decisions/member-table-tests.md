@@ -36,8 +36,9 @@ The alarm's text fits comparisons that still used the state from before the stat
 | 216cdb68 on an upgraded directory | `newer format: version 6`. Without `membership/`, it voted within 10 s. |
 | ext4 on a loop device whose FUSE server was stopped for 100 s, after `POSIX_FADV_DONTNEED` | The base stayed resident. Reads, the member list and the status answered within 0.2 s, and the node reported `disk_failed`. |
 | All 209 killed, of which three quarters lost `membership/` or their base | All had leases within a minute, without a recovery. |
+| 210 nodes on 1 ring with the real `hour` and a file of version 4, under load. 3 joined, the shared base was truncated, and 70 restarted with new addresses. | All 70 fetched the base. All 1,363 records were read back. |
 | Stress build with `-race` and `GOGC=10`: 17 leaves, evictions and revocations, until no founder was left; 8 snapshots; lost tables and `network recover` | No race or fault, and at most 3 mappings. All 737 records were read back, and unwritten keys got 404. |
 | `fenwick-check run` with the stress build: 11 scenarios, and 4 random runs on 1 and 32 rings, one with `-race`. Both scenarios of an upgrade from 216cdb68. | No violation |
 | The simulator's scripts of revocations, recoveries, retirements, backups and disks, with `-sim.min-base 2` | Passed |
 
-Not run: more than 200 members on 1 ring or with a file of version 4, a node without root, and macOS.
+Not run: a node without root, macOS, a compaction of 40,000 records on real processes, and the new reserve with a base that exceeds the ballast on a real filesystem.
