@@ -7,9 +7,17 @@ func init() {
 	byTree := func(name string) detector { return detectByTest(directory+"versiontree", name) }
 	replaced, whole := byTree("TestCompareReportsVersionsThatThePeerReplacesMeanwhile"), detectBy("TestRecordIsSentWholeOnlyIfItsReceiverNeedsThat")
 	verified, repeated := detectBy("TestChangesAreVerifiedLikeRecords"), detectBy("TestCopyOfEveryTableIsNotRepeatedWhileAMemberFails")
+	ownReplaced := detectBy("TestCompleteExchangeHasTheTombstonesOfRecordsThatTheNodeReplaces")
+	forgotten := detectBy("TestExchangeIsIncompleteIfThePeerHasForgottenARequestedVersion")
 	registerMutations("table exchange", []mutation{
 		{"a replaced version is left out", replaced, []edit{{answer, "reply.Versions = append(reply.Versions, changed)", ""}}},
 		{"a changed subtree counts as compared", replaced, []edit{{comparison, "if reply.HasChanged {", "if false {"}}},
+		{"a descent reads the node's later table", ownReplaced, []edit{{comparison, "c.buckets[bucket] == nil", "true"}}},
+		{"the successor of an outgoing record is left out", ownReplaced, []edit{{directory + "exchange/run.go", "r.outgoing[index] = known", "r.outgoing[index] = member"}}},
+		{"a forgotten own version counts as sent", ownReplaced, []edit{{directory + "exchange/run.go", "run.hasUnknownVersion = true", "continue"}}},
+		{"a forgotten version counts as fetched", forgotten, []edit{{directory + "exchange/run.go", "r.hasUnknownVersion || reply.HasUnknownVersion", "r.hasUnknownVersion || false"}}},
+		{"a forgotten whole record counts as fetched", forgotten, []edit{{directory + "exchange/run.go", " || whole.HasUnknownVersion", ""}}},
+		{"a forgotten version counts as downloaded", forgotten, []edit{{directory + "exchange/download.go", " && !hasUnknownVersion.Load()", ""}}},
 		{"a request repeats a subtree", byTree("TestRepeatedSubtreesAreRefused"), []edit{{answer, "subtree) >= 0", "subtree) > 0"}}},
 		{"a peer widens the descent", byTree("TestCompareEndsAgainstAPeerThatAlwaysDiffers"), []edit{{comparison, "len(request.Subtrees) > maxSubtreeCount", "false"}}},
 		{"a peer deepens the descent", byTree("TestCompareEndsAgainstAPeerThatAlwaysDiffers"), []edit{{comparison, "bitCount+childBitCount > maxBitCount", "bitCount > 200"}}},

@@ -101,6 +101,8 @@ type Gossip struct {
 	Changes []MemberChange
 	// IsRelay, in a push, allows the receiver to store the distant ones among Changes with its next batch.
 	IsRelay bool
+	// HasUnknownVersion, in a reply, reports that the replier has neither the record nor the successor of some requested version.
+	HasUnknownVersion bool
 }
 
 // Evict asks for an eviction vote. Sent to the member at Position, it reports that some tables have that eviction.

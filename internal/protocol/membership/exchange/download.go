@@ -20,7 +20,7 @@ const (
 )
 
 // downloadRecords stores the records of peer with versions. It returns the known records that supersede any of them,
-// and whether peer has answered every request in time. It is for a difference of many pages, such as a newcomer's first table,
+// and whether peer has supplied every record in time. It is for a difference of many pages, such as a newcomer's first table,
 // and stores all pages together, because each view costs as much as the whole table.
 func (e *Exchanger) downloadRecords(peer *identity.Member, versions []wire.Version, acceptsChanges bool) (newer []identity.Member, isComplete bool) {
 	e.downloadMutex.Lock()
@@ -29,7 +29,7 @@ func (e *Exchanger) downloadRecords(peer *identity.Member, versions []wire.Versi
 	pages := slices.Collect(slices.Chunk(versions, memberrpc.PageSize))
 	acceptedByPage, newerByPage := make([][]*identity.Member, len(pages)), make([][]identity.Member, len(pages))
 	tasks, deadline := sched.NewTaskGroup(e.client.Runtime, DownloadWindow), e.client.Runtime.Now().Add(downloadTimeout)
-	var hasFailed atomic.Bool
+	var hasFailed, hasUnknownVersion atomic.Bool
 	for index, page := range pages {
 		if hasFailed.Load() || e.client.Runtime.Now() > deadline {
 			hasFailed.Store(true)
@@ -41,6 +41,9 @@ func (e *Exchanger) downloadRecords(peer *identity.Member, versions []wire.Versi
 				hasFailed.Store(true)
 				return
 			}
+			if reply.HasUnknownVersion {
+				hasUnknownVersion.Store(true)
+			}
 			acceptedByPage[index], newerByPage[index] = e.node.VerifyPulled(reply.Members, peer)
 		})
 	}
@@ -48,5 +51,5 @@ func (e *Exchanger) downloadRecords(peer *identity.Member, versions []wire.Versi
 	accepted := slices.Concat(acceptedByPage...)
 	slices.SortStableFunc(accepted, membertable.ComparePositions) // The table then appends them.
 	e.node.StorePulled(accepted)
-	return slices.Concat(newerByPage...), !hasFailed.Load()
+	return slices.Concat(newerByPage...), !hasFailed.Load() && !hasUnknownVersion.Load()
 }

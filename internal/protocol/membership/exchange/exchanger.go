@@ -3,6 +3,7 @@
 // Invariants:
 //   - After a complete exchange, the node has been given each record that the peer had at its start, or a later one. Of the tombstones,
 //     it gets only those that supersede a record of its own; package catchup copies the rest.
+//   - An exchange is incomplete if either table has replaced a differing record and no longer finds its successor. A peer of 216cdb68 does not report that.
 //   - It stores no record itself. Node verifies each one.
 //   - Concurrent exchanges request each record once, unless a peer is slow.
 package exchange
@@ -116,7 +117,7 @@ func (e *Exchanger) joinExchange(peer *identity.Member, added *exchangeWaiter) {
 	}
 }
 
-// ExchangeTables runs an exchange that begins after the call, and reports whether peer has answered every request.
+// ExchangeTables runs an exchange that begins after the call, and reports whether it is complete.
 func (e *Exchanger) ExchangeTables(peer *identity.Member) bool {
 	_, isComplete := e.exchangeRecords(peer)
 	return isComplete
@@ -145,7 +146,9 @@ func (e *Exchanger) AcceptOffers(offered []wire.Version) []wire.Version {
 func (e *Exchanger) AddRequested(reply, request *wire.Gossip) {
 	newer := reply.Members
 	for _, version := range slices.Compact(slices.Sorted(slices.Values(request.Requested))) {
-		if known := e.table.FindByVersion(version); known != nil && !slices.ContainsFunc(newer, func(member identity.Member) bool {
+		if known := e.table.FindByVersion(version); known == nil {
+			reply.HasUnknownVersion = true
+		} else if !slices.ContainsFunc(newer, func(member identity.Member) bool {
 			return member.Signature == known.Signature && identity.CompareMembers(&member, known) == 0
 		}) {
 			reply.AddRecord(known, request.AcceptsChanges)

@@ -34,6 +34,8 @@ type exchangeRun struct {
 	outgoing []*identity.Member
 	// disputed has the evictions from peer whose members are still present in the table.
 	disputed []*identity.Member
+	// hasUnknownVersion reports that a table has replaced a differing record, and no longer finds its successor.
+	hasUnknownVersion bool
 }
 
 // exchangeRecords is ExchangeTables, and also returns the evictions from peer whose members are still present in the table.
@@ -49,6 +51,8 @@ func (e *Exchanger) exchangeRecords(peer *identity.Member) (disputed []*identity
 	for _, version := range difference.OwnVersions {
 		if known := e.table.FindByVersion(version); known != nil {
 			run.outgoing = append(run.outgoing, known)
+		} else {
+			run.hasUnknownVersion = true
 		}
 	}
 	missing := run.selectMissing(slices.Sorted(maps.Keys(difference.PeerVersions)))
@@ -66,7 +70,7 @@ func (e *Exchanger) exchangeRecords(peer *identity.Member) (disputed []*identity
 	if !run.fetchRecords(missing, run.takeUnrequested()) || !run.sendOutgoing() || !run.sendOutgoing() {
 		return nil, false
 	}
-	return run.disputed, true
+	return run.disputed, !run.hasUnknownVersion
 }
 
 // selectMissing is Table.SelectMissing. The successors become outgoing.
@@ -83,7 +87,13 @@ func (r *exchangeRun) addOutgoing(members []identity.Member) {
 }
 
 // compactOutgoing removes the duplicates from outgoing, and the records that are shared or no longer in the table.
+// A present successor stays in place of its record, because peer may have a tombstone for both.
 func (r *exchangeRun) compactOutgoing() {
+	for index, member := range r.outgoing {
+		if known := r.table.FindMember(member.Position()); known != nil && known.IsPresent() {
+			r.outgoing[index] = known
+		}
+	}
 	isListed := map[placement.Position]bool{}
 	r.outgoing = slices.DeleteFunc(r.outgoing, func(member *identity.Member) bool {
 		known := r.table.FindMember(member.Position())
@@ -146,6 +156,7 @@ func (r *exchangeRun) callAndMerge(request *wire.Gossip) *wire.Gossip {
 	if reply == nil {
 		return nil
 	}
+	r.hasUnknownVersion = r.hasUnknownVersion || reply.HasUnknownVersion
 	r.addOutgoing(r.node.MergePulled(reply.Members, r.peer))
 	for index := range reply.Members {
 		member := &reply.Members[index]
@@ -158,7 +169,7 @@ func (r *exchangeRun) callAndMerge(request *wire.Gossip) *wire.Gossip {
 
 // callGossip returns the reply of peer to request, with the unverified records of its changes among Members, or nil.
 func (e *Exchanger) callGossip(peer *identity.Member, request *wire.Gossip) *wire.Gossip {
-	reply, _ := rpc.Decode[wire.Gossip](e.client.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, request), memberrpc.Timeout))
+	reply := e.client.CallGossip(peer, request)
 	if reply == nil || len(reply.Changes) > len(request.Requested) {
 		return nil
 	}
@@ -171,11 +182,12 @@ func (e *Exchanger) callGossip(peer *identity.Member, request *wire.Gossip) *wir
 	for index := range reply.Members {
 		isReceived[wire.Version(memberbase.ComputeVersion(&reply.Members[index]))] = true
 	}
-	whole, ok := e.client.RequestRecords(peer, slices.DeleteFunc(slices.Clone(request.Requested), func(version wire.Version) bool { return isReceived[version] }))
-	if !ok {
+	remaining := slices.DeleteFunc(slices.Clone(request.Requested), func(version wire.Version) bool { return isReceived[version] })
+	whole := e.client.CallGossip(peer, &wire.Gossip{Requested: remaining})
+	if whole == nil || len(whole.Members) > len(remaining) {
 		return nil
 	}
-	reply.Members = append(reply.Members, whole...)
+	reply.Members, reply.HasUnknownVersion = append(reply.Members, whole.Members...), reply.HasUnknownVersion || whole.HasUnknownVersion
 	return reply
 }
 

@@ -121,10 +121,15 @@ func (c *Client) RequestVersions(peer *identity.Member, positions []placement.Po
 	return reply.Versions, true
 }
 
+// CallGossip returns the unverified reply of peer to request, or nil.
+func (c *Client) CallGossip(peer *identity.Member, request *wire.Gossip) *wire.Gossip {
+	reply, _ := rpc.Decode[wire.Gossip](c.Call(peer, transport.ClassControl, wire.Encode(wire.MethodGossip, request), Timeout))
+	return reply
+}
+
 // RequestRecords returns the unverified records of peer with versions, which are at most PageSize, and whether peer has answered.
 func (c *Client) RequestRecords(peer *identity.Member, versions []wire.Version) ([]identity.Member, bool) {
-	request := wire.Encode(wire.MethodGossip, &wire.Gossip{Requested: versions})
-	reply, _ := rpc.Decode[wire.Gossip](c.Call(peer, transport.ClassControl, request, Timeout))
+	reply := c.CallGossip(peer, &wire.Gossip{Requested: versions})
 	if reply == nil || len(reply.Members) > len(versions) {
 		return nil, false
 	}

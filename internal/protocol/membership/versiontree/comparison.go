@@ -19,7 +19,7 @@ type Table interface {
 type Difference struct {
 	// PeerVersions has every version that only the peer has, and some that both have.
 	PeerVersions map[wire.Version]bool
-	// OwnVersions has those that only the node has.
+	// OwnVersions has those that only the node had at the first reply.
 	OwnVersions []wire.Version
 }
 
@@ -27,7 +27,7 @@ type Difference struct {
 // The result is false if the peer has not answered, or has sent a malformed reply.
 func Compare(table Table, call func(*wire.CompareMembers) *wire.CompareMembersReply) (Difference, bool) {
 	for attempt := 0; ; attempt++ {
-		d := descent{Difference: Difference{PeerVersions: map[wire.Version]bool{}}, reader: subtreeReader{source: table}}
+		d := descent{Difference: Difference{PeerVersions: map[wire.Version]bool{}}, reader: subtreeReader{source: &bucketCache{source: table}}}
 		request := &wire.CompareMembers{Digests: table.GetDigests(), IsDescending: attempt < maxDescentCount}
 		for {
 			reply := call(request)
@@ -81,6 +81,20 @@ func isValidReply(request *wire.CompareMembers, reply *wire.CompareMembersReply)
 	return true
 }
 
+// bucketCache reads each bucket of source once. A descent reads all that differ at its first reply, so a record that the node replaces later
+// still counts as its own. The successor may be in a subtree that was equal, and the peer may have a tombstone for both.
+type bucketCache struct {
+	source  Source
+	buckets [wire.BucketCount][]wire.Version
+}
+
+func (c *bucketCache) AppendVersions(versions []wire.Version, bucket uint8) []wire.Version {
+	if c.buckets[bucket] == nil {
+		c.buckets[bucket] = c.source.AppendVersions([]wire.Version{}, bucket)
+	}
+	return append(versions, c.buckets[bucket]...)
+}
+
 // descent is one attempt of Compare.
 type descent struct {
 	Difference
@@ -92,7 +106,6 @@ func (d *descent) addReply(request *wire.CompareMembers, reply *wire.CompareMemb
 	for _, version := range reply.Versions {
 		d.PeerVersions[version] = true
 	}
-	d.reader.isLoaded = false // The table may have changed during the call.
 	subtrees, bitCount := listSubtrees(request)
 	next, answers := &wire.CompareMembers{IsDescending: true, BitCount: bitCount + childBitCount}, reply.Subtrees
 	for bucket := range uint8(wire.BucketCount) {
