@@ -9,6 +9,7 @@ func init() {
 	verified, repeated := detectBy("TestChangesAreVerifiedLikeRecords"), detectBy("TestCopyOfEveryTableIsNotRepeatedWhileAMemberFails")
 	ownReplaced := detectBy("TestCompleteExchangeHasTheTombstonesOfRecordsThatTheNodeReplaces")
 	forgotten := detectBy("TestExchangeIsIncompleteIfThePeerHasForgottenARequestedVersion")
+	groupRecords := detectBy("TestGroupRecordsAreVerifiedAndLimited")
 	registerMutations("table exchange", []mutation{
 		{"a replaced version is left out", replaced, []edit{{answer, "reply.Versions = append(reply.Versions, changed)", ""}}},
 		{"a changed subtree counts as compared", replaced, []edit{{comparison, "if reply.HasChanged {", "if false {"}}},
@@ -37,6 +38,8 @@ func init() {
 		{"a mismatch has no tombstone", detectByTest("testing/sim", "TestMismatchReplyCorrectsTheGroup"), []edit{
 			{directory + "memberview/around.go", "slices.DeleteFunc(departed, ", "slices.DeleteFunc(departed[:0], "},
 		}},
+		{"group records have no limit", groupRecords, []edit{{directory + "exchange/mismatch.go", " || len(header.Changes) > wire.MaxGroupRecordCount", ""}}},
+		{"a mismatch stores an old tombstone", groupRecords, []edit{{directory + "exchange/mismatch.go", "known == nil || !known.IsPresent()", "known == nil"}}},
 		{"a mismatch never starts an exchange", detectByTest("testing/sim", "TestMismatchReplyOfALaggingMemberStartsAnExchange"), []edit{
 			{directory + "exchange/mismatch.go", "return hasGroup(e.node.RefreshView())", "return true"},
 		}},

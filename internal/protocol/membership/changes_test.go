@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/memberrpc"
@@ -110,6 +111,29 @@ func TestChangesAreVerifiedLikeRecords(t *testing.T) {
 		t.Errorf("the request to save a change got the status %q, expected %q", status, wire.StatusRefused)
 	}
 	n.pushChanges(n.keys[1], wire.Gossip{}, valid)
+	n.expectRecord(0, valid)
+}
+
+// No reply arrives in the exchange that follows, so only the mismatch can change the table.
+func TestGroupRecordsAreVerifiedAndLimited(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	n.links.Partition(n.keys[:1], n.keys[1:])
+	former, absent := n.newFormerMember(0), n.newFormerMember(1)
+	known, valid, forged := n.signStep(former, 1), n.signStep(former, 2), n.signStep(former, 3)
+	forged.Sequence++
+	n.services[0].storeMembers([]*identity.Member{known, &absent.evicted}, originHistory)
+	deliverMismatch := func(members ...*identity.Member) {
+		message := wire.Encode(wire.StatusViewMismatch, &wire.GroupRecords{Changes: memberrpc.NewPush(members, true).Changes})
+		n.services[0].SyncTableOnMismatch(rpc.Reply{Peer: n.services[1].GetLocalState().Self, Message: message})
+		n.scheduler.RunFor(10 * time.Millisecond)
+	}
+	laterTombstone := absent.left
+	laterTombstone.Incarnation++
+	deliverMismatch(forged, fakemember.ForgeEviction(*valid), new(laterTombstone.Sign(n.file.Authority, absent.key)))
+	deliverMismatch(slices.Repeat([]*identity.Member{valid}, wire.MaxGroupRecordCount+1)...)
+	n.expectRecord(0, known)
+	n.expectRecord(0, &absent.evicted)
+	deliverMismatch(valid)
 	n.expectRecord(0, valid)
 }
 

@@ -206,7 +206,12 @@ func (s *simulation) forgeEvictions(m *member, _ transport.Class, request transp
 		}
 	case wire.MethodGossip:
 		if reply, err := wire.Decode[wire.Gossip](answer()); err == nil {
-			return wire.Encode(wire.StatusOK, &wire.Gossip{Members: evict(append(reply.Members, s.networkFile.Founders...)...)}), true
+			for index, change := range reply.Changes {
+				if subject := s.membersByPosition[change.Position]; subject != nil { // An old departure has no process.
+					reply.Changes[index].Evictions = evict(identity.Member{Certificate: subject.certificate, Incarnation: change.Incarnation})[0].Evictions
+				}
+			}
+			return wire.Encode(wire.StatusOK, &wire.Gossip{Members: evict(append(reply.Members, s.networkFile.Founders...)...), Changes: reply.Changes}), true
 		}
 	}
 	return transport.Message{}, false
