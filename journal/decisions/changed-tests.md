@@ -348,3 +348,16 @@ Judged by reading, by a model that did not write the changes: 764e3067, 4bbf45a8
 | The stable addresses' test has a record with sequence 1 | As strict. A founder's first record has the stable addresses itself. |
 | The compaction schedule's test saves through `SaveChanges`, and a damaged base has an overlay | Stricter |
 | `TestChangesAreSavedWithoutSpaceForABase` counts the saves that wrote a base, and not the writes (ed0bbcd5) | Changed by this judge, and not checked by another. One compaction now repeats its write for each part of the reserve, so two compactions within one save would pass. |
+
+## Gossip and table exchanges, f720324c to c8a5dd3b
+
+Judged by a model that did not write the changes.
+
+| Change | Verdict |
+| --- | --- |
+| Tests and mutations that moved with their packages (f720324c, fab0c644) | As strict: only paths and names differ. The mutations of exchanges, tombstones, member waves and `revoke` are all detected. |
+| Counts of records include changes (1812ccc1); the oracle's lists come from the digest tree (881fe928) | As strict. |
+| `dropGossip` also strips the records of mismatch replies (2e03096c) | As strict: it keeps the premise of its scripts. |
+| The simulator's `forgeEvictions` was not changed, and so dropped the changes of its replies | **Weaker; restored.** It forged evictions almost only of founders. It now forges them in changes too. |
+| No test sent invalid group records | Added `TestGroupRecordsAreVerifiedAndLimited`. |
+| "Eviction and crash, 64 records" of `TestDamagedFailedUploadRaisesNoAlarm` became `TestKnownBugManyDamagedUploadsOutlastACrash` (3a10b645) | **Weaker, and justified.** The claim is exact: at 216cdb68, 5 of the first 12 seeds fail, and the new test fails too. Of 48 seeds, 19 fail there and 25 after the changes, which shows no difference. The variant's mutations are still detected. No passing test now has many such keys and a crash. |

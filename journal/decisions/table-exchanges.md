@@ -82,3 +82,29 @@ All tables were equal within 27 s of each step, with a departure timeout of 20 s
 Those tables are too small for a descent. So `bench members` also ran with 4,000 members under churn, once with the node and once with the other members of 216cdb68.
 
 No code of `membership` existed only for peers older than 216cdb68. The wait for unlisted members and the treatment of a missing saved counter guard against such peers or their directories, and stay.
+
+## Independent test
+
+By a model that wrote none of this. It found no wrong answer and no loss, but three ways in which an exchange counted as complete and was not. Each has a case in `changingtables_test.go`, and a mutation.
+
+| Fault | At 216cdb68 | Fix |
+| --- | --- | --- |
+| The node replaces a record of its own during a descent. The successor is in a subtree that was equal, so neither version is sent, and the peer's tombstone never comes: 104 of 400 tombstones in the first test. | Fetched | A descent reads each own bucket once. At 40,000 members that allocates up to 340 kB more. With both tables changing at random, 104 of 3,000 comparisons missed an own record before, and none after. |
+| The same during the fetch: the replaced record was dropped from those to send. | The same | Its present successor is sent. |
+| A table replaces over 1,024 to 2,048 records during an exchange, as a batch or a download can, and no longer finds a successor. The requested record was silently omitted. | The same | The reply has `HasUnknownVersion`, and the exchange is incomplete. A peer of 216cdb68 does not report it. |
+
+`bench members` with 1,500 returners among 8,000 took 1.3 to 1.5 CPU-s both before and after.
+
+**Read, without a finding.**
+- Changes and group records reach the table only through the merge that verifies whole records. Requests, descents, batches and decoded lists are bounded.
+- Asking only the failed member counts no earlier copy. It can delay the discovery of a source that precedes that member, until heartbeats have passed the tombstones from panel to panel.
+- Only records outside the neighborhood wait for a batch, and an exchange fetches them regardless.
+- A mismatch reply has at most 32 records, the departed ones by position and not by age. Among many tombstones it can therefore lack the one that matters, and the sender then exchanges tables. That was not measured.
+
+**Run.** No simulated or real network here is large enough to descend by itself. So a *deep* build had `maxListedCount = 0`, and batches of a sixteenth of a lease.
+
+| Run | Result |
+| --- | --- |
+| Simulator, deep: 120 seeds, 80 with 210 founders, 60 with 2,000 old departures, and 224 with forged evictions, 24 of those with 210 founders. Unchanged: 9 with 210 founders. | All passed |
+| The checker's random faults, with about 60% of the nodes at 216cdb68 until their first restart: 60 nodes on 1 ring; deep, 215 on 1 ring and 40 on 32 | P1 to P7 held |
+| 30 nodes of both releases on 32 rings with the real `hour`: 5 joins, a partition, a leave, 2 revocations, 2 evictions and returns, and an upgrade of one node at a time under load | All tables were equal within 2 s of each step, and all 6,577 records were read back. `fenwick-check record` has no fault timeline, so it reported 21 reads as violations of P2. Every 503 came from a cut-off or revoked gateway, or named 3 silent members. |
