@@ -133,6 +133,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Churn without enough CPU](decisions/congestion.md)
 - [An overload that sustained itself](decisions/wide-overload.md)
 - [One scheduler for background work](decisions/one-scheduler.md)
+- [10,000 nodes start, but the loss of a tenth overloads them](decisions/first-10000.md)
 - [Clients' requests kept an overload alive](decisions/load-shedding.md)
 - [The full length of the churn benchmark](decisions/full-length-churn.md)
 - [Fewer calls under churn](decisions/churn-calls.md)
@@ -657,3 +658,4 @@ One entry for each bug. A number such as K12 identifies a bug that was known at 
 - [K173: repairs of damaged copies left no trace, and blocked cells had no cause](bugs/k173-damage-without-a-trace.md)
 - [K171: a node with a read-only access log started as healthy](bugs/k171-read-only-access-log.md)
 - [K166: a clean restart counted as a crash](bugs/k166-clean-restart-counts-as-crash.md)
+- [Two scripts that depended on their seeds](bugs/two-scripts-depend-on-their-seeds.md)
