@@ -28,6 +28,23 @@ A member that had started with a lost table needed more for rule 3, until it had
 It was not adopted. It ends one of 4 variants, and it stalls a run without any restore, for which P3 allows that only if the evicted member is near the group.
 Each emptied cell would also wait for every member of the network. The seeds show no cost, but random faults rarely empty 5 members of one group.
 
+## Three joins do not always prevent it
+
+`TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` got an absent vote on seed 1 under another schedule of background work. It has the faults of the last row, and 3 joins that should make the restored tables outdated.
+
+- **Cause.** It is this bug. An activation is missed only before the table is current, and the script did not enforce that order. Both events wait for a timeout of the paused member.
+  The 8 restored tables were current at 41.18 s, with no missed activation, and the first newcomer was active at 41.23 s. The emptied members copied them from 41.19 s on. No table was outdated, so `HasTableOfActivation` had no part.
+- **It is no regression.** The unchanged script fails at 216cdb68 on seeds 111, 146 and 285 of 300. In each, the first source is a restored founder that has missed nothing.
+- **Tests.** Each order now has a script that enforces it by dropping messages. No rule has changed.
+
+| Order | Test | Today | 216cdb68 |
+| --- | --- | --- | --- |
+| The tables are current first: the newcomers' heartbeats are dropped. | `TestKnownBugLateJoinsLeaveOutdatedTablesAsSources` | An absent vote on 32 of 32 seeds | 32 of 32 |
+| The activations come first: the restored founders' exchanges are dropped. | `TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` | 0 of 300, and 0 of 32 under the other schedule | 0 of 4 |
+
+**Rejected, by reading.** Counting an unknown joiner as a missed activation would end those seeds, but not the same run with later joins, or with none.
+A rule that ends those must also answer 503 after a power loss of all, with an emptied group and one distant member destroyed, because the disks and messages are the same. P3 has no such exception.
+
 ## Left to try
 
 - Saving the list would cover the restart, but not the other two variants: there the members that complete the cell have seen no loss of their own before the eviction.

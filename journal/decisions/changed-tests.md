@@ -361,3 +361,8 @@ Judged by a model that did not write the changes.
 | The simulator's `forgeEvictions` was not changed, and so dropped the changes of its replies | **Weaker; restored.** It forged evictions almost only of founders. It now forges them in changes too. |
 | No test sent invalid group records | Added `TestGroupRecordsAreVerifiedAndLimited`. |
 | "Eviction and crash, 64 records" of `TestDamagedFailedUploadRaisesNoAlarm` became `TestKnownBugManyDamagedUploadsOutlastACrash` (3a10b645) | **Weaker, and justified.** The claim is exact: at 216cdb68, 5 of the first 12 seeds fail, and the new test fails too. Of 48 seeds, 19 fail there and 25 after the changes, which shows no difference. The variant's mutations are still detected. No passing test now has many such keys and a crash. |
+
+## Joins beside an emptied group
+
+`TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` now enforces the order that its comment assumed. This is its changer's own verdict: narrower, with the same seed and assertion, and it still detects its mutation.
+The other order, which 1% of its seeds had at 216cdb68, is [an open bug](../bugs/outdated-tables-hide-an-evicted-holder.md#three-joins-do-not-always-prevent-it) and has a test that is expected to fail.
