@@ -2,6 +2,7 @@ package population
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -45,20 +46,31 @@ func newVicinity(table *membertable.SharedTable, node *identity.Certificate, act
 		holders[index] = member.Certificate.ToHolder()
 	}
 	ring, points := placement.NewRings(ringCount, holders), memberview.ComputePanelPoints(node.Position)
+	maxPanelDistance := math.MaxUint64 / uint64(len(active)) * panelGapCount
+	// The node displaces the next member on each side from panels, and needs its reply to become active, however far that is.
+	for _, side := range []iter.Seq[placement.Position]{ring.WalkSuccessors(node.Position), ring.WalkPredecessors(node.Position)} {
+		for neighbor := range side {
+			maxPanelDistance = max(maxPanelDistance, computeDistance(record.Key(node.Position), neighbor))
+			break
+		}
+	}
 	return &vicinity{
 		table: table, node: node.Position, panelPoints: append(points[:], record.Key(node.Position)),
 		arcs: ring.FindNeighborhood(node.GetRingPositions(), ringNeighborCount), announcingArcs: ring.FindNeighborhood(node.GetRingPositions(), quorum.GroupSize+1),
-		maxPanelDistance: math.MaxUint64 / uint64(len(active)) * panelGapCount,
+		maxPanelDistance: maxPanelDistance,
 		members:          map[placement.Position]bool{node.Position: true}, subjects: map[placement.Position]bool{},
 		ring: placement.NewRings(ringCount, nil), isRingStale: true,
 	}
 }
 
+// computeDistance uses the first 8 bytes of point and position.
+func computeDistance(point record.Key, position placement.Position) uint64 {
+	difference := binary.BigEndian.Uint64(point[:]) - binary.BigEndian.Uint64(position[:])
+	return min(difference, -difference)
+}
+
 func (v *vicinity) isAnyNear(points []record.Key, position placement.Position) bool {
-	return slices.ContainsFunc(points, func(point record.Key) bool {
-		difference := binary.BigEndian.Uint64(point[:]) - binary.BigEndian.Uint64(position[:])
-		return min(difference, -difference) <= v.maxPanelDistance
-	})
+	return slices.ContainsFunc(points, func(point record.Key) bool { return computeDistance(point, position) <= v.maxPanelDistance })
 }
 
 // addIfNear reports whether the member with certificate is in the vicinity.
