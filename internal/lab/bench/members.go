@@ -307,6 +307,9 @@ func (r *membersRun) measurePhase(ctx context.Context, prefix string, profileDur
 	tasks.Go(func() error {
 		for {
 			memory, err := readMemoryUsage(r.process.Process.Pid)
+			if !r.IsFounder { // No other node maps its base.
+				memory.private += memory.locked
+			}
 			if cost.peakPrivateMebibytes = max(cost.peakPrivateMebibytes, memory.private); err != nil || sleep(sampling, time.Second) != nil {
 				return err
 			}

@@ -42,8 +42,8 @@ func ReadProcessUsage(pids []int) (total ProcessUsage, err error) {
 }
 
 // memoryUsage is in MiB. The proportional size divides shared pages, such as the executable's, among the processes that map them.
-// The private size leaves out all pages of files.
-type memoryUsage struct{ resident, peakResident, proportional, private float64 }
+// The private size leaves out all pages of files. The locked ones are those of the member table's bases, if the process may lock them.
+type memoryUsage struct{ resident, peakResident, proportional, private, locked float64 }
 
 func readMemoryUsage(pid int) (memoryUsage, error) {
 	process, err := procfs.NewProc(pid)
@@ -52,7 +52,7 @@ func readMemoryUsage(pid int) (memoryUsage, error) {
 	}
 	status, statusError := process.NewStatus()
 	mappings, mappingsError := process.ProcSMapsRollup()
-	return memoryUsage{toMebibytes(status.VmRSS), toMebibytes(status.VmHWM), toMebibytes(mappings.Pss), getPrivateMebibytes(status)}, errors.Join(statusError, mappingsError)
+	return memoryUsage{toMebibytes(status.VmRSS), toMebibytes(status.VmHWM), toMebibytes(mappings.Pss), getPrivateMebibytes(status), toMebibytes(status.VmLck)}, errors.Join(statusError, mappingsError)
 }
 
 func getPrivateMebibytes(status procfs.ProcStatus) float64 {
