@@ -24,7 +24,7 @@ func init() {
 			{"rules/voting/forgotten.go", " && s.FindPresence(s.Marker) != PresenceGone", ""},
 		}},
 		{"no activation requires a checkpoint", detectByTest("testing/sim", "TestLateFoundersReviveNoDistantEviction"), []edit{
-			{distant, "v.listActiveNear(cell, 0), voting.IsOriginalFounder)", "v.listActiveNear(cell, 0), func(*identity.Member) bool { return true })"},
+			{distant, "v.listActiveNear(cell, 0), voting.IsOriginalFounder)", "v.listActiveNear(cell, 0), func(identity.Summary) bool { return true })"},
 		}},
 	})
 }

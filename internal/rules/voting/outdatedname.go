@@ -24,7 +24,7 @@ func (s *Survey) isDecidedByTables(evicted Tenure) bool {
 // The radius of a recovery or of an accepted loss is no evidence, and adds none.
 func (s *Survey) listRadiusBounds() (bounds []placement.Position) {
 	for _, member := range s.DistantPresent {
-		if member.GetState() == identity.StateActive && (IsOriginalFounder(member) || s.IsCovered(GetActivation(member))) {
+		if member.GetState() == identity.StateActive && (IsOriginalFounder(member.Summarize()) || s.IsCovered(GetActivation(member.Summarize()))) {
 			bounds = append(bounds, member.Position())
 		}
 	}

@@ -46,7 +46,7 @@ func TestNamedEvictionUnderRule3(t *testing.T) {
 				member.Incarnation = 1
 			}
 			if index < testCase.coveredCount {
-				coverage.Evicted = append(coverage.Evicted, GetActivation(member))
+				coverage.Evicted = append(coverage.Evicted, GetActivation(member.Summarize()))
 			}
 			survey.Sources, survey.Group = append(survey.Sources, Source{Position: member.Position()}), append(survey.Group, member.Position())
 			survey.DistantPresent = append(survey.DistantPresent, member)

@@ -13,12 +13,12 @@ import (
 const FallbackSearchRadius = 64
 
 // GetActivation returns the cellreport.NewActivation of member, which is active.
-func GetActivation(member *identity.Member) Tenure {
-	return cellreport.NewActivation(Tenure{Position: member.Position(), Incarnation: member.Incarnation}, member.GetStateSequence())
+func GetActivation(member identity.Summary) Tenure {
+	return cellreport.NewActivation(Tenure{Position: member.Position, Incarnation: member.Incarnation}, member.GetStateSequence())
 }
 
 // IsOriginalFounder reports whether member, which is active, has been so since the network was created.
-func IsOriginalFounder(member *identity.Member) bool {
+func IsOriginalFounder(member identity.Summary) bool {
 	return member.Incarnation == 0 && member.GetStateSequence() == 0
 }
 
@@ -30,7 +30,7 @@ func IsOriginalFounder(member *identity.Member) bool {
 func ComputeSearchRadius(nearest iter.Seq[*identity.Member], isCovered func(activation Tenure) bool, maxRadius int) int {
 	radius, coveredCount := 1, 0
 	for member := range nearest {
-		if member.GetState() == identity.StateActive && (IsOriginalFounder(member) || isCovered(GetActivation(member))) {
+		if member.GetState() == identity.StateActive && (IsOriginalFounder(member.Summarize()) || isCovered(GetActivation(member.Summarize()))) {
 			coveredCount++
 		}
 		if coveredCount == quorum.GroupSize || radius == maxRadius {

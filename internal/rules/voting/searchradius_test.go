@@ -31,7 +31,7 @@ func TestComputeSearchRadius(t *testing.T) {
 		"a joining member":       {slices.Concat(repeat(joining, 1), repeat(founder, 20)), 8},
 		"a recovered network":    {slices.Concat(repeat(newcomer, 5), repeat(recovered, 100)), 106},
 	} {
-		isCovered := func(activation Tenure) bool { return activation == GetActivation(&covered) }
+		isCovered := func(activation Tenure) bool { return activation == GetActivation(covered.Summarize()) }
 		if actual := ComputeSearchRadius(slices.Values(testCase.nearest), isCovered, math.MaxInt); actual != testCase.expected {
 			t.Errorf("%s: ComputeSearchRadius() = %d, expected %d", name, actual, testCase.expected)
 		}

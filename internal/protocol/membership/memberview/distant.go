@@ -94,22 +94,31 @@ func (v *View) ListActivations(cell record.Range, margin int) []voting.Tenure {
 }
 
 // listActiveNear returns the members of ListActivations, ascending by position. They can include the local node in any state.
-func (v *View) listActiveNear(cell record.Range, margin int) (members []*identity.Member) {
+// It decodes no record, because each pass of the checkpoints calls it for each cell.
+func (v *View) listActiveNear(cell record.Range, margin int) []identity.Summary {
 	if v.ActiveCount < nearbyActiveCount {
 		return nil
 	}
+	positions := make([]placement.Position, 0, 2*(nearbyActiveCount+margin))
 	for _, key := range []record.Key{cell.First, cell.Last} {
-		endLength := len(members) + nearbyActiveCount + margin
-		for member := range v.walkNearestActive(key) {
-			if members = append(members, member); len(members) == endLength {
+		endLength := len(positions) + nearbyActiveCount + margin
+		for position := range v.GetActiveRing().WalkNearest(key) {
+			if positions = append(positions, position); len(positions) == endLength {
 				break
 			}
 		}
 	}
-	return sortDistinct(members)
+	slices.SortFunc(positions, placement.Position.Compare)
+	positions = slices.Compact(positions)
+	members := make([]identity.Summary, len(positions))
+	for index, position := range positions {
+		members[index], _ = v.roster.table.FindSummary(position)
+	}
+	return members
 }
 
-func listActivations(members []*identity.Member) (activations []voting.Tenure) {
+func listActivations(members []identity.Summary) []voting.Tenure {
+	activations := make([]voting.Tenure, 0, len(members))
 	for _, member := range members {
 		if member.GetState() == identity.StateActive {
 			activations = append(activations, voting.GetActivation(member))

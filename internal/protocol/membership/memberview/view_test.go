@@ -3,12 +3,14 @@ package memberview
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
+	"github.com/fenwick-commons/fenwick/internal/rules/voting"
 	"github.com/fenwick-commons/fenwick/internal/testing/fakemember"
 )
 
@@ -54,6 +56,12 @@ func BenchmarkWideView(b *testing.B) {
 			{"affected", func() { view.ListAffected(nil) }},
 			{"former panel", func() { view.SelectPanelWithFormer(self.Position(), []placement.Position{founders[5].Position()}) }},
 			{"group", func() { view.GetMembers(view.Ring.FindGroup(record.Key(members[rand.IntN(len(members))].Position()))) }},
+			{"activations", func() {
+				for _, ringPoint := range members[:32] {
+					key := record.Key(ringPoint.Position())
+					view.ListRequiredActivations(record.Range{First: key, Last: key})
+				}
+			}},
 			{"list", func() { view.ListMembers() }},
 		} {
 			b.Run(fmt.Sprintf("%d/%s", memberCount, operation.name), func(b *testing.B) {
@@ -62,6 +70,41 @@ func BenchmarkWideView(b *testing.B) {
 					operation.run()
 				}
 			})
+		}
+	}
+}
+
+func TestActivationsAreThoseOfTheNearestRecords(t *testing.T) {
+	members := fakemember.NewOnRings(300, 4)
+	for index, member := range members {
+		member.State, member.Reach, member.Incarnation, member.Sequence = identity.StateActive, nil, uint64(index%2), uint64(index%3)+1<<32
+	}
+	members[0].State = identity.StateJoining
+	table := newTable(t, members[:200])
+	for _, member := range members[200:] {
+		table.StoreMember(member, 0, time.Time{})
+	}
+	for index := 5; index < len(members); index += 10 {
+		table.StoreMember(fakemember.ForgeEviction(*members[index]), 0, time.Time{})
+	}
+	view := beginChange(nil, members[0], table).BuildView()
+	for cell := range view.Ring.SplitCells(record.RangeSet{record.FullRange}) {
+		for _, margin := range []int{0, 5} {
+			first, last := slices.Collect(view.walkNearestActive(cell.Range.First)), slices.Collect(view.walkNearestActive(cell.Range.Last))
+			var expected, required []voting.Tenure
+			for _, member := range sortDistinct(slices.Concat(first[:nearbyActiveCount+margin], last[:nearbyActiveCount+margin])) {
+				if member != view.Self {
+					expected = append(expected, voting.GetActivation(member.Summarize()))
+					if member.Incarnation > 0 || member.GetStateSequence() > 0 {
+						required = append(required, expected[len(expected)-1])
+					}
+				}
+			}
+			if actual := view.ListActivations(cell.Range, margin); !slices.Equal(actual, expected) {
+				t.Fatalf("cell %v with margin %d has activations %v, expected %v", cell.Range, margin, actual, expected)
+			} else if actual := view.ListRequiredActivations(cell.Range); margin == 0 && !slices.Equal(actual, required) {
+				t.Fatalf("cell %v requires activations %v, expected %v", cell.Range, actual, required)
+			}
 		}
 	}
 }
