@@ -22,6 +22,9 @@ const (
 	MaxAddressLength = 256
 	MaxEvictionCount = 32
 	MaxExtensionSize = 1024
+
+	// usualMessageSize holds the signed bytes of a member on 32 rings with a few addresses.
+	usualMessageSize = 448
 )
 
 // ErrInvalidMember reports a member record that is malformed or wrongly signed.
@@ -103,9 +106,11 @@ func (m Member) Sign(authority PublicKey, signer PrivateKey) Member {
 }
 
 func (m *Member) buildMessage(authority PublicKey) []byte {
-	message := m.buildPrefix(memberDomain, authority)
+	message := make([]byte, 0, usualMessageSize)
 	if prefixes := m.Certificate.RingPrefixes; prefixes != "" { // Otherwise a peer could remove them and keep the record valid.
-		message = append(append(m.buildPrefix(multiRingMemberDomain, authority), byte(prefixes.GetRingCount())), prefixes...)
+		message = append(append(m.appendPrefix(message, multiRingMemberDomain, authority), byte(prefixes.GetRingCount())), prefixes...)
+	} else {
+		message = m.appendPrefix(message, memberDomain, authority)
 	}
 	message = binary.BigEndian.AppendUint64(message, m.Sequence)
 	message = binary.BigEndian.AppendUint32(message, uint32(len(m.Addresses)))
@@ -122,14 +127,16 @@ func (m *Member) buildMessage(authority PublicKey) []byte {
 	return message
 }
 
-func (m *Member) buildPrefix(domain string, authority PublicKey) []byte {
-	prefix := slices.Concat([]byte(domain), authority[:], m.Certificate.PublicKey[:], m.Certificate.Position[:])
-	return binary.BigEndian.AppendUint64(prefix, m.Incarnation)
+func (m *Member) appendPrefix(message []byte, domain string, authority PublicKey) []byte {
+	for _, field := range [][]byte{[]byte(domain), authority[:], m.Certificate.PublicKey[:], m.Certificate.Position[:]} {
+		message = append(message, field...)
+	}
+	return binary.BigEndian.AppendUint64(message, m.Incarnation)
 }
 
 // BuildEvictionMessage returns the bytes that a panel member signs to evict this incarnation.
 func (m *Member) BuildEvictionMessage(authority PublicKey) []byte {
-	return m.buildPrefix(evictionDomain, authority)
+	return m.appendPrefix(nil, evictionDomain, authority)
 }
 
 // Verify checks the record's limits, certificate and signature. It does not check Evictions, which need a member table.

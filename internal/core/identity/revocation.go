@@ -100,7 +100,7 @@ func (m Member) Acknowledge(authority PublicKey, key PrivateKey, stage HandOverS
 }
 
 func (m *Member) buildAcknowledgementMessage(authority PublicKey, stage HandOverStage) []byte {
-	return append(m.buildPrefix(acknowledgementDomain, authority), byte(stage))
+	return append(m.appendPrefix(nil, acknowledgementDomain, authority), byte(stage))
 }
 
 // verifyRevocationFields checks the kind of a revocation, and the Acknowledgement of any record.

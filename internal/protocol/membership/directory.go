@@ -264,6 +264,12 @@ func (d *memberDirectory) WalkMembers(start placement.Position) iter.Seq[*identi
 	}
 }
 
+// WalkPresentCopies is membertable.Snapshot.WalkPresentCopies for the current table. It holds no lock meanwhile.
+func (d *memberDirectory) WalkPresentCopies(start placement.Position) iter.Seq[*identity.Member] {
+	table, _ := d.takeSnapshot()
+	return table.WalkPresentCopies(start)
+}
+
 // ListMembers returns all records of WalkMembers. It takes a microsecond and 700 bytes for each that is not in use.
 func (d *memberDirectory) ListMembers() []*identity.Member {
 	return slices.Collect(d.WalkMembers(placement.Position{}))

@@ -70,7 +70,7 @@ type Config struct {
 	FilesystemID uint64
 
 	TakeSnapshot func() Snapshot
-	// WalkMembers yields the member table from start on, in ascending order of position.
+	// WalkMembers yields at least the present members from start on, in ascending order of position. They cannot be compared by address.
 	WalkMembers func(start placement.Position) iter.Seq[*identity.Member]
 	CountRange  func(record.Range) (count, bytes int64)
 	// IsOverAllowance is metering.Service.IsOverAllowance.

@@ -34,12 +34,20 @@ func (n *Node) GetNeighbors() map[identity.PublicKey]bool {
 // IteratePeers yields the keys and addresses of the present members. The caller must not modify the addresses.
 func (n *Node) IteratePeers() iter.Seq[transport.Peer] {
 	return func(yield func(transport.Peer) bool) {
-		for member := range n.membership.WalkMembers(placement.Position{}) {
-			if member.IsPresent() && !yield(transport.Peer{PublicKey: member.Certificate.PublicKey, Addresses: member.Addresses}) {
+		for member := range n.membership.WalkPresentCopies(placement.Position{}) {
+			if !yield(transport.Peer{PublicKey: member.Certificate.PublicKey, Addresses: member.Addresses}) {
 				return
 			}
 		}
 	}
+}
+
+// FindPeerAddresses returns those of the present member with key, or nil. The caller must not modify them.
+func (n *Node) FindPeerAddresses(key identity.PublicKey) []string {
+	if member := n.membership.FindSender(key); member != nil && member.IsPresent() {
+		return member.Addresses
+	}
+	return nil
 }
 
 // ListPeerChanges returns what has changed in IteratePeers since the previous call, or false if it cannot tell. Calls must not overlap.

@@ -25,7 +25,7 @@ func (n *Node) addOperatorServices(fs *diskhealth.Monitor, notaryCache *notary.C
 	n.isRefilling.Store(n.isStoreEmpty())
 	n.monitor = monitor.New(monitor.Config{
 		Runtime: n.runtime, FS: fs, Account: n.account, Client: n.client, Logger: n.config.Logger, Network: n.config.Network, Version: n.config.Version,
-		TakeSnapshot: n.takeSnapshot, WalkMembers: n.membership.WalkMembers, CountRange: n.store.CountRange, IsOverAllowance: n.metering.IsOverAllowance,
+		TakeSnapshot: n.takeSnapshot, WalkMembers: n.membership.WalkPresentCopies, CountRange: n.store.CountRange, IsOverAllowance: n.metering.IsOverAllowance,
 		FilesystemID: n.config.FilesystemID,
 	}, n.log, n.isRefilling.Load())
 	retention := max(cmp.Or(n.config.PruneLogRetention, prunelog.DefaultRetention), prunelog.MinRetention)

@@ -38,6 +38,9 @@ func (b *distantBatch) tryAdd(member *identity.Member) bool {
 	if byteCount > maxBatchBytes {
 		return false
 	}
+	if len(b.members) == cap(b.members) { // append would grow a long batch by a quarter, and so copy it 5 times.
+		b.members = slices.Grow(b.members, len(b.members)+1)
+	}
 	b.members, b.byteCount = append(b.members, *member), byteCount
 	return true
 }
@@ -85,13 +88,14 @@ func (g *Spreader) runBatches() {
 	}
 }
 
-// partitionLatest separates the greatest record of each position in members, which it reorders, from the others.
+// partitionLatest separates the greatest record of each position in members, which it overwrites, from the others.
 func partitionLatest(members []identity.Member) (latest, earlier []identity.Member) {
 	slices.SortFunc(members, func(a, b identity.Member) int {
 		return cmp.Or(membertable.ComparePositions(&a, &b), identity.CompareMembers(&b, &a))
 	})
+	latest = members[:0]
 	for index := range members {
-		if index > 0 && members[index].Position() == members[index-1].Position() {
+		if len(latest) > 0 && members[index].Position() == latest[len(latest)-1].Position() {
 			earlier = append(earlier, members[index])
 		} else {
 			latest = append(latest, members[index])

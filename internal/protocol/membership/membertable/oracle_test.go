@@ -3,6 +3,7 @@ package membertable
 // This file has the table of release 216cdb68, which keeps every record as an object. It is the oracle of TestTableMatchesTheOracle.
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
@@ -59,7 +60,7 @@ func (t *oracleTable) toggleVersion(changed *Entry) {
 	if index := slices.Index(entries, changed); index >= 0 {
 		t.buckets[bucket] = slices.Delete(entries, index, index+1)
 	} else {
-		index, _ = searchVersion(entries, changed.Version)
+		index, _ = searchOracleVersion(entries, changed.Version)
 		t.buckets[bucket] = slices.Insert(entries, index, changed)
 	}
 }
@@ -73,7 +74,7 @@ func (t *oracleTable) FindMember(position placement.Position) *identity.Member {
 
 func (t *oracleTable) FindVersion(version wire.Version) *identity.Member {
 	bucket := t.buckets[version%wire.BucketCount]
-	if index, found := searchVersion(bucket, version); found {
+	if index, found := searchOracleVersion(bucket, version); found {
 		return bucket[index].Member
 	}
 	return t.tombstoneByVersion[version]
@@ -277,4 +278,8 @@ func (t *oracleTable) removeTombstone(member *identity.Member) {
 	t.tombstones.removePosition(version)
 	t.indexKey(member.Certificate.PublicKey, position)
 	t.Members = slices.DeleteFunc(t.Members, func(other *identity.Member) bool { return other == member })
+}
+
+func searchOracleVersion(bucket []*Entry, version wire.Version) (int, bool) {
+	return slices.BinarySearchFunc(bucket, version, func(known *Entry, version wire.Version) int { return cmp.Compare(known.Version, version) })
 }

@@ -14,8 +14,14 @@ type overlay struct {
 	entries        map[placement.Position]*Entry
 	positionsByKey map[identity.PublicKey][]placement.Position
 	// buckets has the entries other than tombstones, ascending by version.
-	buckets            [wire.BucketCount][]*Entry
+	buckets            [wire.BucketCount][]versionedMember
 	tombstoneByVersion map[wire.Version]*identity.Member
+}
+
+// versionedMember lets a search of a bucket follow no pointer.
+type versionedMember struct {
+	version wire.Version
+	member  *identity.Member
 }
 
 func newOverlay() overlay {
@@ -25,8 +31,8 @@ func newOverlay() overlay {
 	}
 }
 
-func searchVersion(bucket []*Entry, version wire.Version) (int, bool) {
-	return slices.BinarySearchFunc(bucket, version, func(known *Entry, version wire.Version) int { return cmp.Compare(known.Version, version) })
+func searchVersion(bucket []versionedMember, version wire.Version) (int, bool) {
+	return slices.BinarySearchFunc(bucket, version, func(known versionedMember, version wire.Version) int { return cmp.Compare(known.version, version) })
 }
 
 // addEntry requires that the overlay has no entry at the position of added.
@@ -39,7 +45,7 @@ func (o *overlay) addEntry(added *Entry) {
 	}
 	bucket := &o.buckets[added.Version%wire.BucketCount]
 	index, _ := searchVersion(*bucket, added.Version)
-	*bucket = slices.Insert(*bucket, index, added)
+	*bucket = slices.Insert(*bucket, index, versionedMember{added.Version, added.Member})
 }
 
 // removeEntry does nothing if the overlay has no entry at position.
@@ -59,7 +65,7 @@ func (o *overlay) removeEntry(position placement.Position) {
 		return
 	}
 	bucket := &o.buckets[removed.Version%wire.BucketCount]
-	index := slices.Index(*bucket, removed)
+	index := slices.Index(*bucket, versionedMember{removed.Version, removed.Member})
 	*bucket = slices.Delete(*bucket, index, index+1)
 }
 
@@ -67,7 +73,7 @@ func (o *overlay) removeEntry(position placement.Position) {
 func (o *overlay) findVersion(version wire.Version) *identity.Member {
 	bucket := o.buckets[version%wire.BucketCount]
 	if index, found := searchVersion(bucket, version); found {
-		return bucket[index].Member
+		return bucket[index].member
 	}
 	return o.tombstoneByVersion[version]
 }

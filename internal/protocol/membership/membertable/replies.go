@@ -83,15 +83,15 @@ func (t *Table) ComputeTombstoneDigests(prefix wire.Version, depth uint8) []wire
 func (t *Table) AppendVersions(versions []wire.Version, bucket uint8) []wire.Version {
 	later := t.buckets[bucket]
 	for slot, version := range t.GetBase().WalkBucket(bucket) {
-		for ; len(later) > 0 && later[0].Version < wire.Version(version); later = later[1:] {
-			versions = append(versions, later[0].Version)
+		for ; len(later) > 0 && later[0].version < wire.Version(version); later = later[1:] {
+			versions = append(versions, later[0].version)
 		}
 		if t.isInBase(slot) {
 			versions = append(versions, wire.Version(version))
 		}
 	}
 	for _, known := range later {
-		versions = append(versions, known.Version)
+		versions = append(versions, known.version)
 	}
 	return versions
 }

@@ -147,6 +147,21 @@ func (s Snapshot) WalkMembers(start placement.Position) iter.Seq[*identity.Membe
 	}
 }
 
+// WalkPresentCopies yields the present ones of WalkMembers, and decodes no other. The caller must not compare them by address:
+// those of the base are not interned, so that a walk of a large table leaves nothing in memory.
+func (s Snapshot) WalkPresentCopies(start placement.Position) iter.Seq[*identity.Member] {
+	return func(yield func(*identity.Member) bool) {
+		s.yieldRows(s.findCursor(start), s.getEnd(), 1, func(next row) bool {
+			if !s.getSummary(next).IsPresent() {
+				return true
+			} else if next.member != nil {
+				return yield(next.member)
+			}
+			return yield(decodeMember(s.base.Base, next.slot))
+		})
+	}
+}
+
 // WalkSuccessors is WalkSummaries, and then yields those before start.
 func (s Snapshot) WalkSuccessors(start placement.Position) iter.Seq[identity.Summary] {
 	return s.walkAround(start, cursor{}, s.getEnd(), 1)

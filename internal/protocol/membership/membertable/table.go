@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fenwick-commons/fenwick/internal/core/codec"
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/pagedarray"
@@ -320,6 +321,12 @@ type SavedMember struct {
 	_            struct{} `cbor:",toarray"`
 	Member       *identity.Member
 	StoredAtUnix int64
+}
+
+// MarshalCBOR implements cbor.Marshaler. It returns the default encoding, without an allocation for each key and signature.
+func (m SavedMember) MarshalCBOR() ([]byte, error) {
+	type plain SavedMember
+	return codec.Encode((*plain)(&m)), nil
 }
 
 // GetTenure returns the position and the incarnation of member.

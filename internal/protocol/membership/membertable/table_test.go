@@ -10,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/memberbase"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/versiontree"
@@ -195,5 +198,41 @@ func TestRecordKeepsItsAddressAcrossCollectionsAndCompactions(t *testing.T) {
 	}
 	if count := len(table.records.base.interned.byFingerprint); count > 2*minSweepCount {
 		t.Errorf("%d records are interned, although 2 are in use", count)
+	}
+}
+
+func newBaseTable(t *testing.T, count int) *Table {
+	table := New(0, 1)
+	for index := range count {
+		member := fakemember.NewUnsigned(index, 1)
+		if index%4 == 3 {
+			member.Evictions = make([]identity.EvictionVote, 1)
+		}
+		table.StoreMember(member, 0, time.Time{})
+	}
+	finishCompaction(t, table, table.BeginCompaction())
+	return restoreTable(table)
+}
+
+func TestCopiesOfPresentMembersAreNotInterned(t *testing.T) {
+	table := newBaseTable(t, 64)
+	table.StoreMember(fakemember.NewUnsigned(0, 2), 0, time.Time{})
+	table.StoreMember(fakemember.NewUnsigned(64, 1), 0, time.Time{})
+	snapshot, internedCount := table.TakeSnapshot(), len(table.records.base.interned.byFingerprint)
+	copies := slices.Collect(snapshot.WalkPresentCopies(placement.Position{}))
+	addedCount := len(table.records.base.interned.byFingerprint) - internedCount
+	expected := slices.DeleteFunc(slices.Collect(snapshot.WalkMembers(placement.Position{})), func(member *identity.Member) bool { return !member.IsPresent() })
+	requireEqual(t, map[string][2]any{"copies": {copies, expected}, "count": {len(copies), 49}, "newly interned": {addedCount, 0}})
+}
+
+func TestSavedMemberHasItsDefaultEncoding(t *testing.T) {
+	type plain SavedMember
+	member := fakemember.NewUnsigned(1, 1)
+	member.Evictions, member.Extension, member.Reach = make([]identity.EvictionVote, 2), []byte{1}, record.RangeSet{record.FullRange}
+	member.Certificate.RingPrefixes, member.Acknowledgement = placement.SpreadPrefixes(1, 4)[0], new(identity.Acknowledgement)
+	for _, saved := range []SavedMember{{Member: member, StoredAtUnix: -1}, {Member: new(identity.Member), StoredAtUnix: 1 << 40}} {
+		actual, actualErr := cbor.Marshal(saved)
+		expected, expectedErr := cbor.Marshal(plain(saved))
+		requireEqual(t, map[string][2]any{"encoding": {actual, expected}, "error": {errors.Join(actualErr, expectedErr), nil}})
 	}
 }

@@ -131,11 +131,12 @@ func (f *File) ResetLog() error {
 // AppendEntry adds state with one fsync. After an error, ResetLog must precede the next entry.
 // Most entries overwrite allocated blocks, so that their fsync need not wait for the filesystem's journal.
 func (f *File) AppendEntry(state State) error {
-	encoded, err := encodeState(state)
+	content, err := encodeStateAt(logLengthSize, state)
 	if err != nil {
 		return err
 	}
-	content, offset := append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...), f.LogEnd
+	binary.BigEndian.PutUint32(content, uint32(len(content)-logLengthSize))
+	offset := f.LogEnd
 	f.LogEnd += int64(len(content))
 	if f.LogEnd > f.Size {
 		paddingBytes := min(f.Size, maxLogGrowthBytes)

@@ -165,16 +165,19 @@ func (s *State) CheckAuthority(authority identity.PublicKey) error {
 }
 
 // encodeState returns a version byte, state in CBOR, and the big-endian CRC-32 of both.
-func encodeState(state State) ([]byte, error) {
+func encodeState(state State) ([]byte, error) { return encodeStateAt(0, state) }
+
+// encodeStateAt returns offset zero bytes, followed by the result of encodeState.
+func encodeStateAt(offset int, state State) ([]byte, error) {
 	// A buffer that grows by doubling would allocate several times the size of a large table.
 	const memberBytes, voteBytes = 640, 104
 	estimatedBytes := bytes.MinRead
 	for _, saved := range state.Members {
 		estimatedBytes += memberBytes + voteBytes*len(saved.Member.Evictions)
 	}
-	buffer := bytes.NewBuffer(append(make([]byte, 0, estimatedBytes), stateFormatVersion))
+	buffer := bytes.NewBuffer(append(make([]byte, offset, offset+estimatedBytes), stateFormatVersion))
 	err := cbor.MarshalToBuffer(state, buffer)
-	return binary.BigEndian.AppendUint32(buffer.Bytes(), crc32.ChecksumIEEE(buffer.Bytes())), err
+	return binary.BigEndian.AppendUint32(buffer.Bytes(), crc32.ChecksumIEEE(buffer.Bytes()[offset:])), err
 }
 
 // DecodeState is the inverse of encodeState. It accepts every earlier format version.
