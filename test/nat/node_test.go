@@ -159,7 +159,15 @@ func runNode(encodedConfig string) error {
 	}
 	node, err := p2p.New(p2p.Config{
 		Key: deriveKey(config.Index), ListenAddresses: []string{config.ListenAddress}, NATTraversal: config.NATTraversal,
-		ListPeers:          func(yield func(transport.Peer) bool) { slices.Values(config.listMembers())(yield) },
+		ListPeers: func(yield func(transport.Peer) bool) { slices.Values(config.listMembers())(yield) },
+		FindPeerAddresses: func(key identity.PublicKey) []string {
+			for _, member := range config.listMembers() {
+				if member.PublicKey == key {
+					return member.Addresses
+				}
+			}
+			return nil
+		},
 		OnAddressesChanged: config.publishAddresses, AdvertisedAddresses: config.AdvertisedAddresses,
 	})
 	if err != nil {

@@ -1,10 +1,10 @@
 package p2p
 
 import (
+	"hash/maphash"
 	"iter"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,22 +27,44 @@ const (
 	mayHaveIPv4
 )
 
+// cachedMember has no pointer. Among 40,000 members, references to their addresses would keep the spans of every decoded record in use.
 type cachedMember struct {
-	// addressTexts shares its memory with the member's record. publicTexts has the public, direct ones, and is empty for the local node.
-	addressTexts, publicTexts []string
+	addressHash uint64
 	// refreshCount is that of the last refresh that listed the member.
 	refreshCount uint32
-	kinds        addressKinds
+	// kinds is zero for the local node.
+	kinds addressKinds
 }
 
-func (c *cachedMember) addPublicAddress(text string, address multiaddr.Multiaddr) {
-	c.publicTexts, c.kinds = append(c.publicTexts, text), c.kinds|hasAnyAddress
-	if usesIPv4(address) {
-		c.kinds |= hasIPv4
+// parsePublicAddresses returns the valid, public and direct ones of texts.
+func parsePublicAddresses(texts []string) (addresses []multiaddr.Multiaddr) {
+	for index := range texts {
+		if parsed, _ := parseAddresses(texts[index : index+1]); len(parsed) > 0 && isPublicDirectAddress(parsed[0]) {
+			addresses = append(addresses, parsed[0])
+		}
 	}
-	if mayUseIPv4(address) {
-		c.kinds |= mayHaveIPv4
+	return addresses
+}
+
+func classifyAddresses(publicAddresses []multiaddr.Multiaddr) (kinds addressKinds) {
+	for _, address := range publicAddresses {
+		if kinds |= hasAnyAddress; usesIPv4(address) {
+			kinds |= hasIPv4
+		}
+		if mayUseIPv4(address) {
+			kinds |= mayHaveIPv4
+		}
 	}
+	return kinds
+}
+
+var addressSeed = maphash.MakeSeed()
+
+func hashAddresses(texts []string) (hash uint64) {
+	for _, text := range texts {
+		hash = maphash.Comparable(addressSeed, [2]uint64{hash, maphash.String(addressSeed, text)})
+	}
+	return hash
 }
 
 // memberCache has the present members and the kinds of their addresses. A refresh parses only the addresses that have changed.
@@ -50,18 +72,28 @@ type memberCache struct {
 	peers iter.Seq[transport.Peer]
 	// listChanges is Config.ListPeerChanges.
 	listChanges func() (transport.PeerChanges, bool)
-	localKey    identity.PublicKey
+	// findAddresses is Config.FindPeerAddresses.
+	findAddresses func(identity.PublicKey) []string
+	// findPublicAddresses returns the public, direct ones of those.
+	findPublicAddresses func(identity.PublicKey) []multiaddr.Multiaddr
+	localKey            identity.PublicKey
 
 	mutex   sync.Mutex // protects the fields below
-	members map[identity.PublicKey]*cachedMember
+	members map[identity.PublicKey]cachedMember
 	// kinds is the union of those of members.
 	kinds        addressKinds
 	refreshCount uint32
 	expiresAt    instant
 }
 
-func newMemberCache(peers iter.Seq[transport.Peer], listChanges func() (transport.PeerChanges, bool), localKey identity.PublicKey) *memberCache {
-	return &memberCache{peers: peers, listChanges: listChanges, localKey: localKey, members: map[identity.PublicKey]*cachedMember{}}
+func newMemberCache(config *Config, localKey identity.PublicKey) *memberCache {
+	return &memberCache{
+		peers: config.ListPeers, listChanges: config.ListPeerChanges, findAddresses: config.FindPeerAddresses,
+		findPublicAddresses: func(key identity.PublicKey) []multiaddr.Multiaddr {
+			return parsePublicAddresses(config.FindPeerAddresses(key))
+		},
+		localKey: localKey, members: map[identity.PublicKey]cachedMember{},
+	}
 }
 
 // lockRefreshed takes mutex, and refreshes the cache if it has expired.
@@ -79,7 +111,7 @@ func (m *memberCache) lockRefreshed() {
 	for member := range m.peers {
 		m.updateMemberLocked(member)
 	}
-	maps.DeleteFunc(m.members, func(_ identity.PublicKey, cached *cachedMember) bool { return cached.refreshCount != m.refreshCount })
+	maps.DeleteFunc(m.members, func(_ identity.PublicKey, cached cachedMember) bool { return cached.refreshCount != m.refreshCount })
 }
 
 // applyChangesLocked reports whether it has made the cache current without a scan of the member table.
@@ -109,26 +141,19 @@ func (m *memberCache) applyChangesLocked() bool {
 
 func (m *memberCache) updateMemberLocked(member transport.Peer) {
 	cached := m.members[member.PublicKey]
-	if cached == nil {
-		cached = &cachedMember{}
-		m.members[member.PublicKey] = cached
+	if hash := hashAddresses(member.Addresses); hash != cached.addressHash && member.PublicKey != m.localKey {
+		cached = cachedMember{addressHash: hash, kinds: classifyAddresses(parsePublicAddresses(member.Addresses))}
 	}
-	if !slices.Equal(cached.addressTexts, member.Addresses) && member.PublicKey != m.localKey {
-		*cached = cachedMember{}
-		for index, text := range member.Addresses {
-			if parsed, _ := parseAddresses(member.Addresses[index : index+1]); len(parsed) > 0 && isPublicDirectAddress(parsed[0]) {
-				cached.addPublicAddress(text, parsed[0])
-			}
-		}
-	}
-	cached.addressTexts, cached.refreshCount = member.Addresses, m.refreshCount
+	cached.refreshCount = m.refreshCount
+	m.members[member.PublicKey] = cached
 	m.kinds |= cached.kinds
 }
 
 func (m *memberCache) isMember(key identity.PublicKey) bool {
 	m.lockRefreshed()
 	defer m.mutex.Unlock()
-	return m.members[key] != nil
+	_, isMember := m.members[key]
+	return isMember
 }
 
 // isPrivateNetwork reports whether other members are known and none of them has a public address.
@@ -140,34 +165,23 @@ func (m *memberCache) isPrivateNetwork() bool {
 
 // hasSeveralRelays reports whether the member with key advertises more than one relay.
 func (m *memberCache) hasSeveralRelays(key identity.PublicKey) bool {
-	m.lockRefreshed()
-	defer m.mutex.Unlock()
-	cached := m.members[key]
-	if cached == nil {
-		return false
-	}
-	addresses, _ := parseAddresses(cached.addressTexts)
+	addresses, _ := parseAddresses(m.findAddresses(key))
 	return countRelays(addresses) > 1
 }
 
-// getPublicAddresses returns the public, direct addresses of the member with key.
-func (m *memberCache) getPublicAddresses(key identity.PublicKey) (addresses []multiaddr.Multiaddr) {
-	m.lockRefreshed()
-	defer m.mutex.Unlock()
-	if cached := m.members[key]; cached != nil {
-		addresses, _ = parseAddresses(cached.publicTexts)
+// getPublicAddresses returns the public, direct addresses of the other member with key.
+func (m *memberCache) getPublicAddresses(key identity.PublicKey) []multiaddr.Multiaddr {
+	if m.getAddressKinds(key) == 0 {
+		return nil
 	}
-	return addresses
+	return m.findPublicAddresses(key)
 }
 
-// getAddressKinds describes the result of getPublicAddresses, and parses nothing.
+// getAddressKinds describes the result of getPublicAddresses at the last refresh, and parses nothing.
 func (m *memberCache) getAddressKinds(key identity.PublicKey) addressKinds {
 	m.lockRefreshed()
 	defer m.mutex.Unlock()
-	if cached := m.members[key]; cached != nil {
-		return cached.kinds
-	}
-	return 0
+	return m.members[key].kinds
 }
 
 // hasPublicAddress reports whether any other member has a public address of kind.

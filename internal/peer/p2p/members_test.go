@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -19,15 +20,24 @@ const privateAddressText, publicAddressText = "/ip4/192.168.1.2/tcp/7420", "/dns
 
 // newFixedMemberCache returns a cache that never expires, and whose members have publicAddresses.
 func newFixedMemberCache(publicAddresses map[identity.PublicKey][]multiaddr.Multiaddr) *memberCache {
-	cache := &memberCache{members: map[identity.PublicKey]*cachedMember{}, expiresAt: math.MaxInt64}
+	cache := newListedMemberCache(nil, nil, identity.PublicKey{})
+	cache.expiresAt, cache.findPublicAddresses = math.MaxInt64, func(key identity.PublicKey) []multiaddr.Multiaddr { return publicAddresses[key] }
 	for key, addresses := range publicAddresses {
-		cache.members[key] = &cachedMember{}
-		for _, address := range addresses {
-			cache.members[key].addPublicAddress(address.String(), address)
-		}
+		cache.members[key] = cachedMember{kinds: classifyAddresses(addresses)}
 		cache.kinds |= cache.members[key].kinds
 	}
 	return cache
+}
+
+// newListedMemberCache returns a cache of peers, whose elements the caller may change.
+func newListedMemberCache(peers []transport.Peer, listChanges func() (transport.PeerChanges, bool), localKey identity.PublicKey) *memberCache {
+	findAddresses := func(key identity.PublicKey) []string {
+		if index := slices.IndexFunc(peers, func(peer transport.Peer) bool { return peer.PublicKey == key }); index >= 0 {
+			return peers[index].Addresses
+		}
+		return nil
+	}
+	return newMemberCache(&Config{ListPeers: slices.Values(peers), ListPeerChanges: listChanges, FindPeerAddresses: findAddresses}, localKey)
 }
 
 func formatCircuit(relayKey identity.PublicKey) string {
@@ -51,7 +61,7 @@ func createPeers(peerCount int) []transport.Peer {
 func TestMemberCacheFollowsChanges(t *testing.T) {
 	peers := createPeers(5)
 	local, relayed, turnsPrivate, turnsPublic, departs := peers[0].PublicKey, peers[1].PublicKey, peers[2].PublicKey, peers[3].PublicKey, peers[4].PublicKey
-	cache := newMemberCache(slices.Values(peers), nil, local)
+	cache := newListedMemberCache(peers, nil, local)
 	expectPublicKeys := func(expected ...identity.PublicKey) {
 		t.Helper()
 		actual := cache.shufflePublicKeys()
@@ -77,7 +87,7 @@ func TestMemberCacheAppliesChangesWithoutAScan(t *testing.T) {
 	peers := createPeers(5)
 	var changes transport.PeerChanges
 	isComplete := false
-	cache := newMemberCache(slices.Values(peers[:4]), func() (transport.PeerChanges, bool) { return changes, isComplete }, peers[0].PublicKey)
+	cache := newListedMemberCache(peers[:4], func() (transport.PeerChanges, bool) { return changes, isComplete }, peers[0].PublicKey)
 	if !cache.isMember(peers[2].PublicKey) || cache.isPrivateNetwork() {
 		t.Fatal("the first refresh has not found the public member at index 2")
 	}
@@ -95,7 +105,7 @@ func TestMemberCacheAppliesChangesWithoutAScan(t *testing.T) {
 func TestMemberCacheRefreshParsesOnlyChanges(t *testing.T) {
 	const maxAllocatedBytes = 256 << 10
 	peers := createPeers(40_000)
-	cache := newMemberCache(slices.Values(peers), nil, identity.PublicKey{})
+	cache := newListedMemberCache(peers, nil, identity.PublicKey{})
 	allocatedBytes := uint64(math.MaxUint64) // The minimum excludes the first refresh, and the allocations of other tests' goroutines.
 	for index := range 5 {
 		peers[index].Addresses, cache.expiresAt = []string{"/dns4/moved.example.org/tcp/7420"}, 0
@@ -113,9 +123,22 @@ func TestMemberCacheRefreshParsesOnlyChanges(t *testing.T) {
 	}
 }
 
+func TestMemberCacheKeepsNoAddress(t *testing.T) {
+	peers := createPeers(3)
+	cache, addresses := newListedMemberCache(peers, nil, peers[0].PublicKey), weak.Make(&peers[2].Addresses[0])
+	if own, other := cache.getPublicAddresses(peers[0].PublicKey), cache.getPublicAddresses(peers[2].PublicKey); own != nil || len(other) != 1 {
+		t.Errorf("the public addresses are %v for the local node and %v for another, expected none and one", own, other)
+	}
+	peers[2].Addresses = nil
+	if runtime.GC(); addresses.Value() != nil {
+		t.Error("the cache keeps the addresses of a member reachable")
+	}
+	runtime.KeepAlive(cache)
+}
+
 func BenchmarkMemberCacheRefresh(b *testing.B) {
 	peers := createPeers(40_000)
-	cache := newMemberCache(slices.Values(peers), nil, identity.PublicKey{})
+	cache := newListedMemberCache(peers, nil, identity.PublicKey{})
 	cache.isMember(peers[0].PublicKey)
 	b.ReportAllocs()
 	for b.Loop() {

@@ -64,6 +64,8 @@ type Config struct {
 	NATTraversal bool
 	// ListPeers yields the current members, which may ask to be dialed. With NATTraversal, they are the candidate relays, and only they may use this node as a relay.
 	ListPeers iter.Seq[transport.Peer]
+	// FindPeerAddresses returns those of the member of ListPeers with a key, or nil. ListPeers requires it.
+	FindPeerAddresses func(identity.PublicKey) []string
 	// ListPeerChanges, unless nil, returns what has changed in ListPeers since its previous call. It returns false if it cannot tell.
 	ListPeerChanges func() (transport.PeerChanges, bool)
 	// OnAddressesChanged, unless nil, receives each new result of GetAddresses. Calls do not overlap.
@@ -124,6 +126,9 @@ func New(config Config) (*Transport, error) {
 	if config.MaxConnections < 0 || config.UploadBytesPerSecond < 0 {
 		return nil, fmt.Errorf("connection limit %d and upload limit %d bytes/s must not be negative", config.MaxConnections, config.UploadBytesPerSecond)
 	}
+	if config.ListPeers != nil && config.FindPeerAddresses == nil {
+		return nil, errors.New("Config.ListPeers requires Config.FindPeerAddresses")
+	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	t := &Transport{
 		config:    config,
@@ -143,7 +148,7 @@ func New(config Config) (*Transport, error) {
 			outsiderWindows: counter{unit: "bytes of other keys' stream windows", limit: maxOutsiderWindowBytes},
 			windowGrowth:    counter{unit: "bytes of enlarged stream windows", limit: maxWindowGrowthBytes},
 		},
-		members:          newMemberCache(config.ListPeers, config.ListPeerChanges, config.Key.Public()),
+		members:          newMemberCache(&config, config.Key.Public()),
 		requestedDials:   counter{unit: "requested dials", limit: maxRequestedDialCount},
 		getTCPState:      (*socket).getTCPState,
 		closed:           make(chan struct{}),

@@ -29,7 +29,7 @@ func startLink(directory *datadir.Directory, config datadir.Config, credentials 
 	if l.transport, err = p2p.New(p2p.Config{
 		Key: credentials.Key, Network: credentials.Network.Authority, ListenAddresses: config.Peers.Listen, AdvertisedAddresses: config.Peers.Advertise,
 		MaxConnections: config.Peers.MaxConnections, UploadBytesPerSecond: int64(config.Peers.UploadLimit),
-		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, ListPeerChanges: l.listPeerChanges,
+		NATTraversal: config.Peers.NATTraversal, ListPeers: l.listPeers, ListPeerChanges: l.listPeerChanges, FindPeerAddresses: l.findPeerAddresses,
 		OnAddressesChanged: func([]string) { l.publishAddresses() },
 		GetNeighbors:       l.getNeighbors, IsMember: l.isMember, Logger: logger,
 		IsHeartbeat: func(kind uint8) bool { return wire.Method(kind) == wire.MethodHeartbeat },
@@ -86,6 +86,13 @@ func (l *link) listPeers(yield func(transport.Peer) bool) {
 	if running := l.node.Load(); running != nil {
 		running.IteratePeers()(yield)
 	}
+}
+
+func (l *link) findPeerAddresses(key identity.PublicKey) []string {
+	if running := l.node.Load(); running != nil {
+		return running.FindPeerAddresses(key)
+	}
+	return nil
 }
 
 func (l *link) listPeerChanges() (transport.PeerChanges, bool) {
