@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,8 +20,22 @@ type Mapping struct {
 	IsShared bool
 }
 
+var mappedBytes atomic.Int64
+
+// GetMappedBytes returns the size of the results of OS.MapFile that the collector has not freed.
+func GetMappedBytes() int64 { return mappedBytes.Load() }
+
 // MapFile implements FS. The content is outside the Go heap, so it adds nothing to the collector's headroom.
 func (o *OS) MapFile(name string) (*Mapping, error) {
+	mapping, err := o.mapOrCopyFile(name)
+	if mapping != nil {
+		mappedBytes.Add(int64(len(mapping.Content)))
+		runtime.AddCleanup(mapping, func(sizeBytes int64) { mappedBytes.Add(-sizeBytes) }, int64(len(mapping.Content)))
+	}
+	return mapping, err
+}
+
+func (o *OS) mapOrCopyFile(name string) (*Mapping, error) {
 	file, err := o.openFile(name, os.O_RDONLY) // A descriptor for writing would end the sharing in every process.
 	if err != nil {
 		return nil, err

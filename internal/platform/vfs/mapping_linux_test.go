@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -125,4 +126,21 @@ func TestKnownBugChangeAfterAnExpiredLeaseIsVisible(t *testing.T) {
 	}
 	runtime.KeepAlive(mapping)
 	knownbug.Expect(t, "expired-lease-of-a-base", symptom)
+}
+
+func TestMappedBytesAreCountedUntilTheMappingIsFreed(t *testing.T) {
+	waitUntilFreed := func() {
+		for deadline := time.Now().Add(time.Minute); GetMappedBytes() != 0; runtime.GC() {
+			if time.Now().After(deadline) {
+				t.Fatalf("%d bytes are mapped without a reachable Mapping, expected 0", GetMappedBytes())
+			}
+		}
+	}
+	waitUntilFreed()
+	_, content, mapping := mapNewFile(t, func(string) {})
+	if mappedBytes := GetMappedBytes(); mappedBytes != int64(len(content)) {
+		t.Errorf("%d bytes are mapped, expected %d", mappedBytes, len(content))
+	}
+	runtime.KeepAlive(mapping)
+	waitUntilFreed()
 }

@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/vfs"
 )
 
 // The garbage collector's headroom is the bytes that may be allocated between two collections. Go's default makes it
@@ -26,6 +28,8 @@ const (
 	scannedMultiplier = 4
 	minHeadroomBytes  = 2 << 20
 	maxHeadroomBytes  = 64 << 20
+	// The member table's base is outside the heap. mappedMultiplier times its size, which covers the next base too, counts against maxKeptHeapBytes.
+	mappedMultiplier = 2
 	// A collection costs in proportion to the bytes with pointers, such as those of connections. The headroom covers up to maxScannedBytes of them.
 	maxScannedBytes = 8 << 20
 	// liveHeapDivisor keeps the cost of marking a large heap proportional to the bytes allocated.
@@ -49,8 +53,8 @@ const (
 
 // heapSample is a reading of the runtime's memory metrics, in bytes.
 type heapSample struct {
-	time                                      time.Time
-	allocated, live, roots, retained, scanned float64
+	time                                              time.Time
+	allocated, live, roots, retained, scanned, mapped float64
 }
 
 func readHeapSample() heapSample {
@@ -60,7 +64,10 @@ func readHeapSample() heapSample {
 	}
 	metrics.Read(samples)
 	get := func(index int) float64 { return float64(samples[index].Value.Uint64()) }
-	return heapSample{time: time.Now(), allocated: get(0), live: get(1), roots: get(2) + get(3), retained: get(4) + get(5), scanned: get(6)}
+	return heapSample{
+		time: time.Now(), allocated: get(0), live: get(1), roots: get(2) + get(3), retained: get(4) + get(5), scanned: get(6),
+		mapped: float64(vfs.GetMappedBytes()),
+	}
 }
 
 // getSlack returns the spare bytes beyond the headroom that are not worth a collection.
@@ -75,12 +82,13 @@ func getMinHeadroom(current heapSample) float64 {
 // computeHeadroom returns the headroom in bytes for the allocation rate between two samples, and the GOGC value that gives it.
 func computeHeadroom(previous, current heapSample, previousHeadroom float64) (headroom float64, percent int) {
 	bytesPerSecond := (current.allocated - previous.allocated) / max(current.time.Sub(previous.time), minRateInterval).Seconds()
-	burstHeadroom := min(scannedMultiplier*current.scanned, maxKeptHeapBytes-current.live)
+	maxKeptHeadroom := maxKeptHeapBytes - current.live - mappedMultiplier*current.mapped
+	burstHeadroom := min(scannedMultiplier*current.scanned, maxKeptHeadroom)
 	grownHeadroom := previousHeadroom + (current.allocated-previous.allocated)/burstDivisor
 	headroom = min(bytesPerSecond*collectionInterval.Seconds(), max(burstHeadroom, grownHeadroom))
 	if bytesPerSecond > maxIdleBytesPerSecond {
 		keptHeadroom := previousHeadroom * (1 - current.time.Sub(previous.time).Seconds()/shrinkDuration.Seconds())
-		headroom = max(headroom, min(keptHeadroom, maxKeptHeapBytes-current.live))
+		headroom = max(headroom, min(keptHeadroom, maxKeptHeadroom))
 	}
 	headroom = max(min(headroom, maxHeadroomBytes), getMinHeadroom(current))
 	return headroom, int(100 * headroom / max(current.live+current.roots, runtimeMinHeapBytes))

@@ -60,6 +60,13 @@ func TestLargeHeapKeepsNoHeadroom(t *testing.T) {
 	}
 }
 
+func TestMappedBytesReduceTheHeadroomOfABurst(t *testing.T) {
+	burst := heapSample{time: time.Time{}.Add(time.Millisecond), allocated: 8 << 20, live: 8 << 20, scanned: 6 << 20, mapped: 20 << 20}
+	if headroom, _ := computeHeadroom(heapSample{}, burst, minHeadroomBytes); headroom != 16<<20 {
+		t.Errorf("headroom is %.0f bytes after a burst with 20 MiB mapped, expected 16 MiB", headroom)
+	}
+}
+
 func TestNotifyAfterCollectionsRepeats(t *testing.T) {
 	collected := make(chan struct{}, 1)
 	notifyAfterCollections(collected)
