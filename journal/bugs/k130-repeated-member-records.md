@@ -36,4 +36,12 @@ Those requests build most of the remaining views.
   Leaving out the offers to members that the origin has told would save about 1,000 calls by calculation, but only up to 512 members, and a lost announcement would wait for a heartbeat.
 - **A view in constant time.** At 40,000 members the pass over the table remains.
 
-**Tests.** `TestConcurrentExchangesFetchEachRecordOnce`, `TestLaggingNodeReceivesEachChangeOnce`, `TestExchangeFetchesWhatASilentPeerWasAskedFor`, `TestRequestForASupersededRecordReturnsItsSuccessor`, `TestPushedArrivalsShareAView`, `TestDerivedViewEqualsANewOne`, `TestFindChangedRings`.
+## It returned with the group records
+
+Once [mismatch replies carried the group's records](../decisions/table-exchanges.md#fewer-exchanges), a node that lacked 120 of 180 members and took 50 uploads received 708 to 1,219 kB in two runs, against 149 to 164 at 216cdb68.
+Each of 7 holders answered each attempt with about 1 kB of changes, which the node could not use without the newcomers' certificates.
+
+A member now sends records to one sender at most once in 5 s, and otherwise only the group's ID: **262 to 273 kB**. A sender that then still has another group exchanges tables, as at 216cdb68. No message has changed.
+**Not built:** sending only the record that explains the sender's group ID, which helps no sender that lacks two changes; and records from only one holder, since the other replies would start exchanges first.
+
+**Tests.** `TestRepeatedMismatchesCarryRecordsOncePerInterval`, `TestConcurrentExchangesFetchEachRecordOnce`, `TestLaggingNodeReceivesEachChangeOnce`, `TestExchangeFetchesWhatASilentPeerWasAskedFor`, `TestRequestForASupersededRecordReturnsItsSuccessor`, `TestPushedArrivalsShareAView`, `TestDerivedViewEqualsANewOne`, `TestFindChangedRings`.

@@ -39,6 +39,9 @@ func init() {
 			{directory + "memberview/around.go", "slices.DeleteFunc(departed, ", "slices.DeleteFunc(departed[:0], "},
 		}},
 		{"group records have no limit", groupRecords, []edit{{directory + "exchange/mismatch.go", " || len(header.Changes) > wire.MaxGroupRecordCount", ""}}},
+		{"every mismatch has records", detectBy("TestRepeatedMismatchesCarryRecordsOncePerInterval"), []edit{
+			{directory + "exchange/mismatch.go", "now.Add(GroupRecordsInterval)", "now"},
+		}},
 		{"a mismatch stores an old tombstone", groupRecords, []edit{{directory + "exchange/mismatch.go", "known == nil || !known.IsPresent()", "known == nil"}}},
 		{"a mismatch never starts an exchange", detectByTest("testing/sim", "TestMismatchReplyOfALaggingMemberStartsAnExchange"), []edit{
 			{directory + "exchange/mismatch.go", "return hasGroup(e.node.RefreshView())", "return true"},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
+	"github.com/fenwick-commons/fenwick/internal/core/record"
 	"github.com/fenwick-commons/fenwick/internal/peer/rpc"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/protocol/membership/exchange"
@@ -135,6 +136,31 @@ func TestGroupRecordsAreVerifiedAndLimited(t *testing.T) {
 	n.expectRecord(0, &absent.evicted)
 	deliverMismatch(valid)
 	n.expectRecord(0, valid)
+}
+
+// A lagging entry node gets a mismatch from each holder of each of its uploads, in every attempt.
+func TestRepeatedMismatchesCarryRecordsOncePerInterval(t *testing.T) {
+	n := startTestNetwork(t, 8)
+	expectRecords := func(sender int, key record.Key, isExpected bool) {
+		t.Helper()
+		header, err := wire.Decode[wire.GroupRecords](n.services[0].AddGroupRecords(wire.StatusViewMismatch.NewReply(), n.keys[sender], key))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(header.Changes) > 0 != isExpected {
+			t.Errorf("the reply to member %d has %d records, expected any: %t", sender, len(header.Changes), isExpected)
+		}
+		if group := n.services[0].GetLocalState().View.Ring.FindGroup(key).ComputeID(); header.Group != group {
+			t.Errorf("the reply to member %d has the group %x, expected %x", sender, header.Group, group)
+		}
+	}
+	expectRecords(1, record.Key{1}, true)
+	expectRecords(1, record.Key{2}, false)
+	n.scheduler.RunFor(exchange.GroupRecordsInterval / 2)
+	expectRecords(1, record.Key{1}, false)
+	n.scheduler.RunFor(exchange.GroupRecordsInterval / 2)
+	expectRecords(1, record.Key{1}, true)
+	expectRecords(2, record.Key{1}, true)
 }
 
 // startAfterABatch returns a network whose member 0 has just stored a batch, and a former member of that table on each side of its neighborhood.

@@ -44,7 +44,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 	case wire.MethodWrite:
 		return wire.Handle(request, func(header *wire.Write) transport.Message {
 			return n.metering.Holder.MeterWrite(sender, header, len(request.Body), func() transport.Message {
-				return n.membership.AddGroupRecords(n.replication.Writer.HandleWrite(sender, header, request.Body), header.Key)
+				return n.membership.AddGroupRecords(n.replication.Writer.HandleWrite(sender, header, request.Body), senderKey, header.Key)
 			})
 		})
 	case wire.MethodWriteBatch:
@@ -65,7 +65,7 @@ func (n *Node) handleRequest(senderKey identity.PublicKey, class transport.Class
 		return wire.HandleWithTimeout(request, n.replication.Relay.HandleGatherPart)
 	case wire.MethodRead:
 		return wire.Handle(request, func(header *wire.Read) transport.Message {
-			return n.membership.AddGroupRecords(n.replication.Replica.HandleRead(header, request.Timeout), header.Key)
+			return n.membership.AddGroupRecords(n.replication.Replica.HandleRead(header, request.Timeout), senderKey, header.Key)
 		})
 	case wire.MethodCollectMisses:
 		return wire.Handle(request, n.replication.Reader.HandleCollectMisses)

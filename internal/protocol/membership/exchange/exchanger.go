@@ -57,6 +57,7 @@ type Exchanger struct {
 	downloadMutex sched.Mutex
 	claims        fetchClaims
 	requests      syncRequests
+	recentSenders recentSenders
 
 	exchangesMutex sync.Mutex // protects exchanges
 	// exchanges has, for each exchange of tables in progress, the tasks that wait for it.

@@ -1,7 +1,10 @@
 package exchange
 
 import (
+	"encoding/binary"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/identity"
 	"github.com/fenwick-commons/fenwick/internal/core/record"
@@ -16,14 +19,44 @@ import (
 // Most mismatches arise because the sender of a request has not yet heard of a change in a distant group. The reply then has that group's
 // records, so the sender needs no exchange. It still starts one if its group differs afterwards, because the replier may be the one that lags.
 
-// AddGroupRecords returns reply, which answers a request about key, with wire.GroupRecords if it is a mismatch.
-func (e *Exchanger) AddGroupRecords(reply transport.Message, key record.Key) transport.Message {
+// GroupRecordsInterval is the least time between two replies with records to one sender. A sender with repeated mismatches lags in many groups,
+// or lacks the members' certificates, and one exchange then costs less than the records in each reply.
+const GroupRecordsInterval = 5 * time.Second
+
+// recentSenders has the senders that were last sent group records. One that another displaces from its slot only gets them again earlier.
+type recentSenders struct {
+	mutex sync.Mutex // protects slots
+	// slots is indexed by the first byte of a public key.
+	slots [256]struct {
+		keyPrefix uint64
+		nextAt    sched.Instant
+	}
+}
+
+// admitSender reports whether sender may get group records at now, and then starts its next GroupRecordsInterval.
+func (r *recentSenders) admitSender(sender identity.PublicKey, now sched.Instant) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	slot, keyPrefix := &r.slots[sender[0]], binary.BigEndian.Uint64(sender[:])
+	if slot.keyPrefix == keyPrefix && now < slot.nextAt {
+		return false
+	}
+	slot.keyPrefix, slot.nextAt = keyPrefix, now.Add(GroupRecordsInterval)
+	return true
+}
+
+// AddGroupRecords returns reply, which answers a request of sender about key, with wire.GroupRecords if it is a mismatch.
+// Within GroupRecordsInterval of a reply with records, those have only the group's ID.
+func (e *Exchanger) AddGroupRecords(reply transport.Message, sender identity.PublicKey, key record.Key) transport.Message {
 	if wire.Status(reply.Kind) != wire.StatusViewMismatch {
 		return reply
 	}
 	view := e.node.GetView()
 	header := wire.GroupRecords{Key: key, Group: view.Ring.FindGroup(key).ComputeID()}
-	members := view.ListAround(key)
+	var members []*identity.Member
+	if e.recentSenders.admitSender(sender, e.client.Runtime.Now()) {
+		members = view.ListAround(key)
+	}
 	for _, member := range members[:min(len(members), wire.MaxGroupRecordCount)] {
 		if change, ok := wire.NewMemberChange(member); ok {
 			header.Changes = append(header.Changes, change)
