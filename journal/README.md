@@ -45,6 +45,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [Exchanges and gossip in proportion to the change](decisions/table-exchanges.md)
 - [A table of 40,000 members](decisions/member-table.md)
 - [The member table as an immutable base with an overlay](decisions/member-base.md)
+- [What a node among 40,000 needs above its base](decisions/above-the-base.md)
 - [Founders named by a signed hash](decisions/founders-base.md)
 - [An independent test of the member table's bases](decisions/member-table-tests.md)
 - [A log in place of rewrites of the member table](decisions/member-log.md)
