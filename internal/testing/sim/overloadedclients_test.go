@@ -51,10 +51,20 @@ func TestOverloadEndsWhileClientsGoOn(t *testing.T) {
 		s.startRingNetwork(32, memberCount, 2*time.Minute)
 		s.writeRandomRecords(300, 100)
 		processor := sharedProcessor{packetCost: slowdownFactor * packetCost}
-		s.round.filters = []*packetFilter{{processor.delayPacket}}
+		const slowdownDuration, countedDuration = 40 * time.Second, 10 * time.Second
+		readRequestCount, countedFrom := 0, s.scheduler.Now()+slowdownDuration-countedDuration
+		s.round.filters = []*packetFilter{{processor.delayPacket}, {func(packet *simnet.Packet) {
+			if packet.Request == nil && getMethod(packet) == wire.MethodRead && s.scheduler.Now() >= countedFrom {
+				readRequestCount++
+			}
+		}}}
 		countVoting := func() int { return len(s.selectMembers((*member).isVoting)) }
-		if s.applyOpenLoopLoad(40*time.Second, func() bool { return false }); countVoting() > memberCount/2 {
+		if s.applyOpenLoopLoad(slowdownDuration, func() bool { return false }); countVoting() > memberCount/2 {
 			s.fail(checkScript, "%d members vote after the slowdown, expected most leases to lapse", countVoting())
+		}
+		// A congested member whose lease is late sheds all but one call a second, the first requests of its reads too.
+		if maxCount := memberCount * int(countedDuration/time.Second); readRequestCount > maxCount {
+			s.fail(checkScript, "the members have sent %d read requests in the last %v of the slowdown, expected at most %d", readRequestCount, countedDuration, maxCount)
 		}
 		processor.packetCost = packetCost
 		startedAt := s.scheduler.Now()
