@@ -106,6 +106,6 @@ By a model that wrote none of this. It found no wrong answer and no loss, but th
 | Run | Result |
 | --- | --- |
 | Simulator, deep: 120 seeds, 40 on 32 rings, 80 with 210 founders, 60 with 2,000 old departures, and 224 with forged evictions, 24 of those with 210 founders. Unchanged: 9 with 210 founders on 1 ring. | All passed |
-| Simulator, before the fixes, with `-sim.founders 210 -sim.rings 32`: seeds 7307 to 7312 | 5 passed. Seed 7308 had not ended after 6 minutes on busy cores, and a process that ran this range had 14 GB. Its replay still advanced at 55 virtual seconds. The cause was not found, and a campaign of 40 such seeds was stopped. |
+| Simulator, before the fixes, with `-sim.founders 210 -sim.rings 32`: seeds 7307 to 7312 | 5 passed. Seed 7308 had not ended after 6 minutes on busy cores, and a process that ran this range had 14 GB. Its replay still advanced at 55 virtual seconds. The cause was not found, and a campaign of 40 such seeds was stopped. At 454b0527 its replay passes in 27 s with 2.7 GB, and at 216cdb68 in 45 s with 4.5 GB. |
 | The checker's random faults, with about 60% of the nodes at 216cdb68 until their first restart: 60 nodes on 1 ring and 205 on 32; deep, 215 on 1 ring and 40 on 32 | P1 to P7 held |
 | 30 nodes of both releases on 32 rings with the real `hour`: 5 joins, a partition, a leave, 2 revocations, 2 evictions and returns, and an upgrade of one node at a time under load | All tables were equal within 2 s of each step, and all 6,577 records were read back. `fenwick-check record` has no fault timeline, so it reported 21 reads as violations of P2. Every 503 came from a cut-off or revoked gateway, or named 3 silent members. |

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
+
+	"github.com/fenwick-commons/fenwick/internal/platform/rawsocket"
 )
 
 const (
@@ -27,7 +29,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	created := &socket{Conn: wrapRawSocket(conn)}
+	created := &socket{Conn: rawsocket.Wrap(conn)}
 	// The options affect only latency, so a connection is used even if one is refused.
 	created.useDescriptor(func(descriptor int) { _ = tuneSocket(descriptor) })
 	return created

@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"errors"
-	"net"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +14,3 @@ func tuneSocket(descriptor int) error {
 
 // readTCPState reports nothing, because macOS has no TCP_INFO.
 func readTCPState(int) (state tcpState, isKnown bool) { return tcpState{}, false }
-
-// wrapRawSocket returns conn, because macOS allows system calls only through its C library.
-func wrapRawSocket(conn net.Conn) net.Conn { return conn }

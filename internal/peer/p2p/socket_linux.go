@@ -18,7 +18,7 @@ func tuneSocket(descriptor int) error {
 
 func readTCPState(descriptor int) (state tcpState, isKnown bool) {
 	info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, // See rawSocket.
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, // See package rawsocket.
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
 		return tcpState{}, false

@@ -1,4 +1,4 @@
-package p2p
+package rawsocket
 
 import (
 	"bytes"
@@ -24,7 +24,7 @@ func connectRawSockets(t *testing.T) (client, server *rawSocket) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
-	return wrapRawSocket(dialed).(*rawSocket), wrapRawSocket(accepted).(*rawSocket)
+	return Wrap(dialed).(*rawSocket), Wrap(accepted).(*rawSocket)
 }
 
 // The send buffer is so small that raw writes are partial, or transfer nothing.

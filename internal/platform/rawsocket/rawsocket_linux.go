@@ -1,4 +1,4 @@
-package p2p
+package rawsocket
 
 import (
 	"io"
@@ -24,8 +24,8 @@ type rawSocket struct {
 	readByteCount int
 }
 
-// wrapRawSocket returns conn itself if that is relayed.
-func wrapRawSocket(conn net.Conn) net.Conn {
+// Wrap returns conn itself if that is relayed.
+func Wrap(conn net.Conn) net.Conn {
 	if direct, isDirect := conn.(syscall.Conn); isDirect {
 		if raw, err := direct.SyscallConn(); err == nil {
 			return &rawSocket{Conn: conn, raw: raw}
