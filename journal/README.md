@@ -200,6 +200,7 @@ An entry describes the code of its time, and a later one may replace its decisio
 - [The final check](decisions/final-check.md)
 - [The final check of the bug fixes](decisions/final-check-bug-fixes.md)
 - [An independent check of checkpoints, revocation, recovery and store format 4](decisions/safety-rule-check.md)
+- [A search for regressions since 216cdb68](decisions/regression-check.md)
 - [Whether changed fault tests stayed as strict](decisions/changed-tests.md)
 - [How the unlisted defects of aa26e3ce ended](decisions/open-items.md)
 - [Where the time of CI goes](decisions/ci-time.md)
