@@ -66,6 +66,12 @@ Failed requests that rule 5 explains are a warning at most, since one waiting cl
 | A minute after another 30 | 4 of 4 `critical` | 49 of 55 | 25 of 25 |
 
 So the loss of a tenth now shows in the survey, but on few nodes.
+
+A second model read these rules. The 15 minutes were counted as 180 rounds of probes, which are up to 30 s apart while processors are scarce. So a cell without a quorum could read `ok` for 90 minutes. The tracker now has the time.
+It left two gaps, found by reading only:
+
+- A neighbour's 15 minutes start again with each answer, and after the node's own restart or isolation. So 3 members that answer once in 15 minutes stay ordinary.
+- A stalled member states its interrupted cells as stored even if one has a damaged copy that it has no space to replace. Its report omits that cell once it has caught up.
 On one ring of 202 members, with 5 paused and 5 killed and restarted in each of 14 rounds, 42 of 42 surveys and 1,000 of 1,000 samples were `ok`. Five members of a group that crashed with intact disks, beside 2 paused ones, gave a warning.
 
 ## K168: capacity that no share uses

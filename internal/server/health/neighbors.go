@@ -3,11 +3,13 @@ package health
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fenwick-commons/fenwick/internal/core/api"
 	"github.com/fenwick-commons/fenwick/internal/core/placement"
 	"github.com/fenwick-commons/fenwick/internal/core/quorum"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
+	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 )
 
 const (
@@ -37,8 +39,8 @@ type neighbor struct {
 	position     placement.Position
 	probedRound  int
 	failureCount int
-	// downRound is the round in which failureCount last reached downFailureCount.
-	downRound int
+	// downAt is when failureCount last reached downFailureCount.
+	downAt sched.Instant
 	// isSearched reports that the latest probe was a follow-up without any sign of a failure of this neighbor.
 	isSearched bool
 	// hasReport is false until the neighbor has sent the fields below. It is assumed to hold its cells until then.
@@ -89,8 +91,10 @@ type trackedCell struct {
 type Tracker struct {
 	// IsCatchingUp suspends the follow-ups of a node with many neighbors. When a whole network starts, most neighbors fail at first, and the follow-ups would delay the catch-up.
 	IsCatchingUp bool
-	// StallRoundCount is the result of CountStallRounds.
-	StallRoundCount int
+	// StallTimeout is the result of ComputeStallTimeout.
+	StallTimeout time.Duration
+	// Now is the start of the latest round. Rounds are no clock, because they are rarer under load.
+	Now sched.Instant
 
 	self      neighbor
 	round     int
@@ -263,7 +267,7 @@ func (t *Tracker) RecordProbe(position placement.Position, hasAnswered bool, rep
 		t.spentCount = max(t.spentCount-failureRefundCount, 0)
 	}
 	if member.isNewlyDown() {
-		member.downRound = t.round
+		member.downAt = t.Now
 	}
 	if report != nil {
 		held := UnpackSpans(report.Held)
@@ -353,17 +357,17 @@ func (t *Tracker) ComputeCoverage(held Spans) Coverage {
 }
 
 // predictSharesAfterStalls returns Coverage.SharesAfterStalls for cells with totalShare of all keys. A stall is ordinary if no more neighbors are down
-// than pauses explain, each key has minSafeCopyCount live copies, and each cell has a write quorum with those that have been down for under StallRoundCount.
+// than pauses explain, each key has minSafeCopyCount live copies, and each cell has a write quorum with those that have been down for under StallTimeout.
 func (t *Tracker) predictSharesAfterStalls(coverage *Coverage, held Spans, totalShare float64) *api.CopyShares {
 	downShare := float64(len(coverage.Down)) / float64(len(t.order))
-	if t.StallRoundCount == 0 || len(coverage.Down) == 0 || downShare > computeMaxStallShare(len(t.order)) || coverage.LiveCopyShares.SumBelow(minSafeCopyCount) > 0 {
+	if t.StallTimeout == 0 || len(coverage.Down) == 0 || downShare > computeMaxStallShare(len(t.order)) || coverage.LiveCopyShares.SumBelow(minSafeCopyCount) > 0 {
 		return nil
 	}
 	var shares api.CopyShares
 	for _, cell := range t.cells {
 		cell.others = slices.Clone(cell.others)
 		for index, member := range cell.others {
-			if member.failureCount >= downFailureCount && t.round-member.downRound < t.StallRoundCount {
+			if member.failureCount >= downFailureCount && t.Now.Sub(member.downAt) < t.StallTimeout {
 				returned := *member
 				returned.failureCount, cell.others[index] = 0, &returned
 			}

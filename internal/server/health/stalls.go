@@ -56,13 +56,13 @@ func computeMaxStallShare(sampleCount int) float64 {
 	return ordinaryStallShare + stallDeviationCount*math.Sqrt(ordinaryStallShare*(1-ordinaryStallShare)/float64(sampleCount))
 }
 
-// CountStallRounds returns for how many rounds of roundInterval a neighbor may be down in an ordinary stall, among memberCount members.
+// ComputeStallTimeout returns for how long a neighbor may be down in an ordinary stall, among memberCount members.
 // That is as long as clients retry, by when it should have been evicted.
-func CountStallRounds(memberCount int, departureTimeout, roundInterval time.Duration) int {
+func ComputeStallTimeout(memberCount int, departureTimeout time.Duration) time.Duration {
 	if memberCount < minLargeMemberCount {
 		return 0
 	}
-	return int(departureTimeout * 3 / 2 / roundInterval)
+	return departureTimeout * 3 / 2
 }
 
 // computeQuorumLossChance returns the chance that fewer than a write quorum of holderCount remain, if each is absent with absenceChance.

@@ -183,7 +183,7 @@ func TestNeighborsProblemsAreNotAMembersOwn(t *testing.T) {
 }
 
 func TestOrdinaryStallsDoNotMakeANodeCritical(t *testing.T) {
-	const departureTimeout, roundInterval = 10 * time.Minute, 5 * time.Second
+	const departureTimeout, roundInterval = 10 * time.Minute, 15 * time.Second // Rounds are 5 to 30 s apart.
 	n := newSyntheticNetwork(1000, 32)
 	group := n.ring.FindGroup(record.Key{0x55})
 	self, keys := group[0], n.ring.FindResponsibility(group[0])
@@ -201,10 +201,10 @@ func TestOrdinaryStallsDoNotMakeANodeCritical(t *testing.T) {
 		{"1 is silent and 3 are full", 1000, 1, 3, 0, time.Minute, api.HealthCritical},
 		{"every seventh neighbor is silent", 1000, 0, 0, 7, time.Minute, api.HealthCritical},
 	} {
-		tracker := Tracker{StallRoundCount: CountStallRounds(testCase.memberCount, departureTimeout, roundInterval)}
+		tracker := Tracker{StallTimeout: ComputeStallTimeout(testCase.memberCount, departureTimeout)}
 		tracker.SetCells(self, slices.Collect(n.ring.SplitCells(keys)), n.random.IntN)
 		for range testCase.duration / roundInterval {
-			tracker.round++
+			tracker.round, tracker.Now = tracker.round+1, tracker.Now.Add(roundInterval)
 			for index, member := range tracker.order {
 				member.probedRound = tracker.round
 				if rank := slices.Index(group[1:], member.position); rank >= 0 && rank < testCase.silentCount || rank < 0 && testCase.step > 0 && index%testCase.step == 0 {

@@ -66,7 +66,7 @@ func (s *Service) probeNeighbors(snapshot *Snapshot) {
 	s.mutex.Lock()
 	s.tracker.SetOwnProblems(listProblemCodes(snapshot.Status.Problems))
 	s.tracker.IsCatchingUp = snapshot.IsCatchingUp
-	s.tracker.StallRoundCount = health.CountStallRounds(view.ActiveCount, s.Network.DepartureTimeout(), probeInterval)
+	s.tracker.Now, s.tracker.StallTimeout = s.Runtime.Now(), health.ComputeStallTimeout(view.ActiveCount, s.Network.DepartureTimeout())
 	followUpLimit := s.Client.Scheduler.CountOptionalCalls()
 	positions := s.tracker.StartRound(held, followUpLimit, func(position placement.Position) health.Contact {
 		return s.getContact(view.GetMember(position))
