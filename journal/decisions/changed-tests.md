@@ -366,3 +366,23 @@ Judged by a model that did not write the changes.
 
 `TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` now enforces the order that its comment assumed. This is its changer's own verdict: narrower, with the same seed and assertion, and it still detects its mutation.
 The other order, which 1% of its seeds had at 216cdb68, is [an open bug](../bugs/outdated-tables-hide-an-evicted-holder.md#three-joins-do-not-always-prevent-it) and has a test that is expected to fail.
+
+## The scheduler (cf46d9d0 to e1b38ebc), and changes that only their authors had judged
+
+Judged by a model that did not write the changes. All 1,258 mutations of 216cdb68 still exist by name, among 1,462. No fault scenario, checker or promise has lost a line since then. The scheduler's 6 retargeted mutations, and those of the three scripts below, were run and are detected.
+
+| Change | Verdict |
+| --- | --- |
+| `TestSpareCopyOfAFartherSuccessorIsTheSixth` lets the evicted member answer polls (22ebf04b) | As strict for its rule, with the same seed and assertions, and it passes on 8 of 8 seeds. It no longer has a member that is silent to the deferring successor until its eviction. |
+| `TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` (fca22743) | **Narrower, and justified.** It enforces the order that its comment stated, and the other order has a test that is expected to fail. Both behave so on 8 of 8 seeds. |
+| `TestTooFewDomainsGiveWarnings` (d2ae647f) | As strict about domains: it repeats only a survey that missed a member, and a wrong verdict of a complete one fails at once. It no longer notices an incomplete first survey. |
+| `TestChangesAreSavedWithoutSpaceForABase` (ed0bbcd5) | **Weaker; restored.** It now requires exactly the writes of one compaction. |
+| `executeCommand` adds `--retry-timeout=0` | As strict as at 216cdb68. The list lacks only `receipt create`, which no test there runs. The `export` that `output_test.go` starts itself has the default. |
+| `TestCatchUpBehindItsOwnQueueRepeatsFewQueries` allows 1% in place of none (f98eaa0d) | **Weaker; not restored.** The limit of this new test was raised after it had failed, and the repetitions have no known cause. Seeds 4 and 6 of the first 8 exceed even 1%, with 9 of 806 and 11 of 866. Its mutation repeats 58 of 913 and does not vote. |
+| `TestRequestWindow` became `TestAdaptiveLimit` | **Weaker; restored** by `TestLargeRequestsTakeMoreSlots`. The test and its mutation no longer covered the conversion of queries to slots. |
+| `TestAdmissionWindow` became `TestComparisonsFollowTheLoad` | **Weaker; restored** by `TestCompleteCellsAreAdmittedLast`. It no longer covered the rank of a cell's state. |
+| `TestSlotPoolServesTheLowestRankFirst` became `TestLowestRankIsAdmittedFirst` | **Weaker; restored.** It no longer required that exactly one slot is free afterwards. |
+| `dialneighbors_test.go` expects 6 members on each side, not 7 (682ca491) | As strict for the intended change: the 7th shares no group. |
+| The tests of the retry budget, of yielding and of pruning; the other retargeted mutations | As strict: only names and set-up differ. |
+| `TestSteadyFailuresCostFewProbesAndHideNoOutage` allows 5 probes a round, not 14 | Stricter. The bound in `recovery_test.go` has its former value. |
+| `TestOrdinaryStallsDoNotMakeANodeCritical` has rounds of 15 s, not 5 s | Changed by this judge with [its fix](survey-thresholds.md#a-nodes-own-verdict), and not checked by another. The cases and durations are the same, and it also detects a count of rounds. |

@@ -14,6 +14,12 @@ func init() {
 		{"a request's size does not count in the window", detectByTest("platform/qos", "TestAdaptiveLimit"), []edit{
 			{"platform/qos/slots.go", "next.CountSlots != nil", "false"},
 		}},
+		{"every request takes one slot", detectByTest("protocol/summary", "TestLargeRequestsTakeMoreSlots"), []edit{
+			{"protocol/summary/batcher.go", "1 + countQueries()/queriesPerSlot", "1"},
+		}},
+		{"comparisons of all states have one rank", detectByTest("protocol/replication/comparison", "TestCompleteCellsAreAdmittedLast"), []edit{
+			{"protocol/replication/comparison/slots.go", "int(max(state, voting.StateFetching))", "0"},
+		}},
 		{"a sudden queue stalls every peer", detectByTest("peer/rpc", "TestSuddenQueueStallsNoPeer"), []edit{
 			{"peer/rpc/stall.go", "reference != nil", "false"},
 		}},

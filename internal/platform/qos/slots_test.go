@@ -34,8 +34,15 @@ func TestLowestRankIsAdmittedFirst(t *testing.T) {
 		}
 		release()
 		sched.Sleep(s.runtime, time.Second)
+		for _, index := range []int{5, 6} { // Exactly one slot is free again.
+			s.runtime.Go(func() {
+				s.Admit(Work{Class: WorkBulkTransfer})
+				order = append(order, index)
+			})
+			sched.Sleep(s.runtime, time.Second)
+		}
 	})
-	if expected := []int{3, 1, 4, 0, 2}; !slices.Equal(order, expected) {
+	if expected := []int{3, 1, 4, 0, 2, 5}; !slices.Equal(order, expected) {
 		t.Errorf("the waiters ran in the order %v, expected %v", order, expected)
 	}
 }

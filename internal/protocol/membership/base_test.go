@@ -186,7 +186,13 @@ func TestChangesAreSavedWithoutSpaceForABase(t *testing.T) {
 	disk := memfs.New(1)
 	config := newIdleFounders(t, disk)
 	service := newIdleService(t, config)
-	path, usedBytes, attemptCount, writeCount := saveEstablishedTable(t, service, disk, 0), config.Account.GetUsedBytes(), 0, 0
+	path, usedBytes, writeCount := saveEstablishedTable(t, service, disk, 0), config.Account.GetUsedBytes(), 0
+	writesPerCompaction := 0 // A compaction repeats its write for each part of the reserve.
+	_ = config.Account.RetryWithReserve(func() error {
+		writesPerCompaction++
+		return syscall.ENOSPC
+	})
+	config.Account.RestoreBallast()
 	disk.SetInterceptor(func(operation memfs.Operation, name string) error {
 		if operation == memfs.OperationWrite && strings.Contains(name, "base-") {
 			writeCount++
@@ -195,14 +201,12 @@ func TestChangesAreSavedWithoutSpaceForABase(t *testing.T) {
 		return nil
 	})
 	for range 3 {
-		previousWriteCount := writeCount
 		if saveEstablishedTable(t, service, disk, 200) != path || len(newIdleService(t, newIdleFounders(t, disk.CloneDurable())).ListMembers()) != 300 {
 			t.Fatal("the table has another base, or has not saved its newcomers")
 		}
-		attemptCount += min(writeCount-previousWriteCount, 1) // One compaction repeats its write for each part of the reserve.
 	}
-	if growthBytes := config.Account.GetUsedBytes() - usedBytes; attemptCount != 1 || growthBytes > service.state.TableFile.Size {
-		t.Errorf("%d compactions have begun, and the quota has grown by %d bytes; expected 1 and at most %d", attemptCount, growthBytes, service.state.TableFile.Size)
+	if growthBytes := config.Account.GetUsedBytes() - usedBytes; writeCount != writesPerCompaction || growthBytes > service.state.TableFile.Size {
+		t.Errorf("%d writes of a base have begun, and the quota has grown by %d bytes; expected %d and at most %d", writeCount, growthBytes, writesPerCompaction, service.state.TableFile.Size)
 	}
 	disk.SetInterceptor(nil)
 	config.Runtime.(*steppedRuntime).now += sched.Instant(time.Hour)

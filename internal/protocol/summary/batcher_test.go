@@ -11,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/peer/transport"
 	"github.com/fenwick-commons/fenwick/internal/peer/wire"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
+	"github.com/fenwick-commons/fenwick/internal/protocol/membership"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
 )
 
@@ -42,5 +43,32 @@ func TestCanceledQueriesAreNotSent(t *testing.T) {
 	})
 	if !slices.Equal(queryCounts, []int{1}) || resultCount != 1 || slotCount != 0 {
 		t.Errorf("requests had %v queries, with %d results and %d slots left, expected [1], 1 and 0", queryCounts, resultCount, slotCount)
+	}
+}
+
+type connectedTransport struct{ transport.Transport }
+
+func (connectedTransport) IsConnected(identity.PublicKey) bool { return true }
+
+func TestLargeRequestsTakeMoreSlots(t *testing.T) {
+	scheduler := simsched.New(1)
+	defer scheduler.Close()
+	for queryCount, expected := range map[int]int{1: 24, 3 * queriesPerSlot: 6} {
+		admittedCount := 0
+		scheduler.Run(time.Hour, func(runtime sched.Runtime) {
+			client := rpc.NewClient(runtime, connectedTransport{}, identity.PublicKey{1})
+			client.Scheduler.SetLeaseDuration(30 * time.Second)
+			b := NewBatcher(runtime, client, &membership.Service{})
+			for range 30 {
+				runtime.Go(func() {
+					b.AdmitRequest(&identity.Member{}, func() int { return queryCount })
+					admittedCount++
+				})
+			}
+			sched.Sleep(runtime, time.Second)
+		})
+		if admittedCount != expected {
+			t.Errorf("%d requests of %d queries were admitted at once, expected %d", admittedCount, queryCount, expected)
+		}
 	}
 }
