@@ -32,6 +32,9 @@ func init() {
 		{"canceled queries are sent", detectByTest("protocol/summary", "TestCanceledQueriesAreNotSent"), []edit{
 			{"protocol/summary/batcher.go", "pending.isCanceled.Load()", "false"},
 		}},
+		{"a canceled request counts as a prompt reply", detectByTest("platform/qos", "TestUnsentRequestsDoNotRaiseTheLimit"), []edit{
+			{"platform/qos/slots.go", "!finished.IsUnsent()", "true"},
+		}},
 		{"a comparison times out in its own queue", detectByTest("testing/sim", "TestCatchUpBehindItsOwnQueueRepeatsFewQueries"), []edit{
 			{"protocol/replication/comparison/reconcile.go", "return sched.Forever", "return summary.Timeout"},
 		}},

@@ -9,7 +9,7 @@ func init() {
 			{"platform/qos/classes.go", "slotCount: 4, isAdaptive", "slotCount: 4096, isAdaptive"},
 		}},
 		{"late replies widen the window", detectByTest("platform/qos", "TestAdaptiveLimit"), []edit{
-			{"platform/qos/adaptivelimit.go", "case isLate || waitingCount == 0", "case isLate && false || waitingCount == 0"},
+			{"platform/qos/adaptivelimit.go", "isLate || waitingCount == 0", "isLate && false || waitingCount == 0"},
 		}},
 		{"a request's size does not count in the window", detectByTest("platform/qos", "TestAdaptiveLimit"), []edit{
 			{"platform/qos/slots.go", "next.CountSlots != nil", "false"},

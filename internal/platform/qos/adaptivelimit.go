@@ -64,14 +64,11 @@ func (l *adaptiveLimit) adjustCeiling(now sched.Instant, queueDelay time.Duratio
 	}
 }
 
-// addReply doubles a limit that is in use with each round trip, unless the replies are late. The counts are of the other requests.
-func (l *adaptiveLimit) addReply(queueDelay time.Duration, admittedCount, waitingCount int) {
-	switch isLate := queueDelay > l.leaseDuration/lateReplyDivisor; {
-	case admittedCount+waitingCount == 0: // The next burst starts with the smallest limit.
-		l.extraCount = 0
-	case isLate || waitingCount == 0:
+// addReply doubles a limit that is in use with each round trip, unless the replies are late.
+func (l *adaptiveLimit) addReply(queueDelay time.Duration, waitingCount int) {
+	if isLate := queueDelay > l.leaseDuration/lateReplyDivisor; isLate || waitingCount == 0 {
 		l.extraCount = max(l.extraCount-1, 0)
-	default:
+	} else {
 		l.extraCount++
 	}
 }

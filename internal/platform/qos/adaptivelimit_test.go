@@ -52,6 +52,21 @@ func TestLimitStaysNarrowUntilRepliesArePrompt(t *testing.T) {
 	})
 }
 
+func TestUnsentRequestsDoNotRaiseTheLimit(t *testing.T) {
+	runScheduler(t, 0, func(s *Scheduler) {
+		s.SetLeaseDuration(5 * time.Minute)
+		setSchedulingDelay(s, longDelay)
+		countAdmissions(s, 30, 1, 0, time.Second)
+		setSchedulingDelay(s, 0)
+		for range 30 {
+			s.Admit(Work{Class: WorkQuery, IsUnsent: func() bool { return true }})()
+		}
+		if counts := countAdmissions(s, 30, 1, 0, time.Second); slices.Max(counts) != 2 {
+			t.Errorf("%v late requests ran per round trip after 30 unsent ones, expected 2", counts)
+		}
+	})
+}
+
 func TestLateRepliesAloneDoNotKeepTheLimitNarrow(t *testing.T) {
 	runScheduler(t, 0, func(s *Scheduler) {
 		s.SetLeaseDuration(5 * time.Minute)

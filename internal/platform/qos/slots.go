@@ -25,6 +25,9 @@ type Work struct {
 	CountSlots func() int
 	// IdleRoundTrip is how long a request of an adaptive class takes without any queue, or zero.
 	IdleRoundTrip time.Duration
+	// IsUnsent, unless nil, reports that the request of an adaptive class was canceled, so that its release measures no reply.
+	// It is called at the release, and must not block.
+	IsUnsent func() bool
 }
 
 // Admit blocks until work may start. The caller must hold no lock, and should start its timeouts afterwards. Only the first call of release counts.
@@ -80,10 +83,14 @@ func (q *slotQueue) release(finished *admission) (hasWaiters bool) {
 	defer q.mutex.Unlock()
 	if index := slices.Index(q.admitted, finished); index >= 0 {
 		q.admitted, q.usedCount = slices.Delete(q.admitted, index, index+1), q.usedCount-finished.slotCount
-		if queueDelay := q.scheduler.runtime.Now().Sub(finished.admittedAt) - finished.IdleRoundTrip; q.policy.isAdaptive {
-			q.adaptive.addReply(queueDelay, len(q.admitted), len(q.waiting))
+		if q.policy.isAdaptive && (finished.IsUnsent == nil || !finished.IsUnsent()) {
+			queueDelay := q.scheduler.runtime.Now().Sub(finished.admittedAt) - finished.IdleRoundTrip
+			q.adaptive.addReply(queueDelay, len(q.waiting))
 			q.adaptive.adjustCeiling(q.scheduler.runtime.Now(), queueDelay, q.scheduler.IsProcessorScarce(), q.usedCount, q.policy.scarceSlotCount)
 		}
+	}
+	if len(q.admitted)+len(q.waiting) == 0 { // The next burst starts with the smallest limit.
+		q.adaptive.extraCount = 0
 	}
 	q.admitAfterRelease()
 	return len(q.waiting) > 0

@@ -54,7 +54,8 @@ type Batcher struct {
 	// GetCongestion is rpc.Client.GetCongestion.
 	GetCongestion func() time.Duration
 	// AdmitRequest blocks until the member may be sent a request. countQueries returns its size, which grows while it waits.
-	AdmitRequest func(member *identity.Member, countQueries func() int) (release func())
+	// isUnsent is qos.Work.IsUnsent.
+	AdmitRequest func(member *identity.Member, countQueries func() int, isUnsent func() bool) (release func())
 	// syncTable requests an exchange of the member tables.
 	syncTable      func(*identity.Member)
 	exchangedBytes atomic.Int64
@@ -68,10 +69,10 @@ type Batcher struct {
 func NewBatcher(runtime sched.Runtime, client *rpc.Client, members *membership.Service) *Batcher {
 	b := &Batcher{
 		Runtime: runtime, GetCongestion: client.GetCongestion,
-		AdmitRequest: func(member *identity.Member, countQueries func() int) func() {
+		AdmitRequest: func(member *identity.Member, countQueries func() int, isUnsent func() bool) func() {
 			client.Yield(member, qos.WorkQuery)
 			countSlots := func() int { return 1 + countQueries()/queriesPerSlot }
-			return client.Scheduler.Admit(qos.Work{Class: qos.WorkQuery, CountSlots: countSlots, IdleRoundTrip: client.GetIdleRoundTrip(member)})
+			return client.Scheduler.Admit(qos.Work{Class: qos.WorkQuery, CountSlots: countSlots, IdleRoundTrip: client.GetIdleRoundTrip(member), IsUnsent: isUnsent})
 		},
 		syncTable: members.RequestSync,
 	}
@@ -117,12 +118,13 @@ func (b *Batcher) sendQueries(member *identity.Member) {
 		if b.removeEmptyQueue(member) {
 			return
 		}
-		release, replied := b.AdmitRequest(member, func() int { return b.countQueries(member) }), b.Runtime.NewSignal()
-		queries := b.takeQueries(member)
-		if len(queries) == 0 {
+		var queries []pendingQuery
+		release := b.AdmitRequest(member, func() int { return b.countQueries(member) }, func() bool { return len(queries) == 0 })
+		if queries = b.takeQueries(member); len(queries) == 0 {
 			release()
 			continue
 		}
+		replied := b.Runtime.NewSignal()
 		for batch := range slices.Chunk(queries, wire.MaxQueryCount) {
 			b.Runtime.Go(func() {
 				b.sendBatch(member, batch)

@@ -17,15 +17,19 @@ import (
 
 func TestCanceledQueriesAreNotSent(t *testing.T) {
 	var queryCounts []int
-	slotCount, resultCount := 0, 0
+	slotCount, resultCount, unsentCount := 0, 0, 0
 	scheduler := simsched.New(1)
 	defer scheduler.Close()
 	scheduler.Run(time.Hour, func(runtime sched.Runtime) {
 		b := &Batcher{Runtime: runtime, GetCongestion: func() time.Duration { return 0 }}
-		b.AdmitRequest = func(*identity.Member, func() int) func() {
+		b.AdmitRequest = func(_ *identity.Member, _ func() int, isUnsent func() bool) func() {
 			sched.Sleep(runtime, time.Minute)
 			slotCount++
-			return func() { slotCount-- }
+			return func() {
+				if slotCount--; isUnsent() {
+					unsentCount++
+				}
+			}
 		}
 		b.Call = func(member *identity.Member, request transport.Message) rpc.Reply {
 			decoded, _ := wire.Decode[wire.Summarize](request)
@@ -43,6 +47,9 @@ func TestCanceledQueriesAreNotSent(t *testing.T) {
 	})
 	if !slices.Equal(queryCounts, []int{1}) || resultCount != 1 || slotCount != 0 {
 		t.Errorf("requests had %v queries, with %d results and %d slots left, expected [1], 1 and 0", queryCounts, resultCount, slotCount)
+	}
+	if unsentCount != 1 {
+		t.Errorf("%d requests were released as unsent, expected 1", unsentCount)
 	}
 }
 

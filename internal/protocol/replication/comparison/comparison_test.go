@@ -70,7 +70,7 @@ func createNumberedRecords(count int) (records []record.Record) {
 func newTestBatcher(runtime sched.Runtime, answer func(transport.Message) transport.Message) *summary.Batcher {
 	return &summary.Batcher{GetCongestion: func() time.Duration { return 0 }, Runtime: runtime, Call: func(member *identity.Member, request transport.Message) rpc.Reply {
 		return rpc.Reply{Peer: member, Message: answer(request)}
-	}, AdmitRequest: func(*identity.Member, func() int) func() { return func() {} }}
+	}, AdmitRequest: func(*identity.Member, func() int, func() bool) func() { return func() {} }}
 }
 
 // keyCollector is a fetchQueue that fetches nothing.
