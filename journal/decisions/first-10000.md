@@ -59,4 +59,27 @@ Afterwards all 227,293 saved records were read back, all 148,754 deletions verif
    Their hosts withheld up to 46% of the time. Whether their nodes also repeat work was not measured.
 4. **Returners wait for confirmations.** At the end, 18 of 88 sampled ones were active but unconfirmed, and 10 still joining.
 
-The next run should profile the slowest machines, and sample goroutines beside the processor. 4,000 nodes were not run.
+## Leads from a later review
+
+A model that wrote none of the code went through this run's results and the code.
+
+- **Measured: reads fail where the gateway's own machine is saturated.** The table has all gateways from 150 s on, by the idle time of their machine in the same 10 s.
+  After 400 s, the 9 busiest machines had 2,304 of the 2,517 failures, and 84 gateways had none. So slow holders alone fail almost no read, contrary to item 3.
+
+  | Idle | Up to 2% | 2 to 10% | Over 10% |
+  | --- | --- | --- | --- |
+  | Failed reads | 13,893 of 37,448 | 7,376 of 39,800 | **12 of 82,450** |
+
+- **Measured: most are refusals by the gateway's read window.** Of 14,978 recorded errors, 11,039 name "a queue that delivers" too little, 2,555 a late download or queued replies, 932 the client's timeout, and 452 silent holders.
+- **Read: that window still takes a part of the scheduling delay for a slow link.** `window.estimateDelay` and `provenRate` use the whole latency. The scheduling delay only raises the allowed delay, is sampled only while reads wait, and counts up to 3 s.
+  But the gateway may really lack the processor: the kernel gives it the same share as 99 other nodes, and it verifies its own 1,000 evictions from that share. Background work waits at most 0.25 to 3 s, and then runs regardless.
+- **Measured on one machine: a starved gateway reports healthy holders as "not responding".** One node of 24 shared a core with 40 busy loops, and got 0.01 of it. 5 reads a second had a median of 1.7 s.
+  At 20 a second it was 6.7 s, and 11 of 300 got that 429. A node of 216cdb68 had 0.9 s, 2.6 s and no failure. That is one run each on a busy machine, so it shows no regression yet.
+  By the code, a call that the gateway has shed has the same status as one without a reply, and a read's stall timeout ignores the scheduling delay.
+- **Read: a holder's answer to a read does not take `verifyMutex`.** A gateway merges a differing group's records under it, and so does the handler of a heartbeat with a newer record, as from a returner. `merge` holds it for a whole message.
+  Among 210 nodes with 21 evictions, about 100 goroutine dumps had 2 waiters for it, and no heartbeat among them. That says little about 1,000 evictions.
+- **Measured: the 9 busiest machines are of two kinds.** 3 are of the killed domain, and had 51 to 91 nodes joining, with 4 to 5 times the handshakes of a median machine. The other 6 had 24 to 49 nodes catching up, with the usual handshakes.
+- **Measured in simulated time: [paused peers hold the slots](one-scheduler.md#an-independent-test) of a node whose processor is scarce.** With 5% paused and a scheduling delay of 250 ms, a round of queries takes 121 s instead of 18.
+  That could prolong those catch-ups, but does not explain busy processors. This run did not record the scheduling delay. Among the 210 nodes, about 100 requests of each sampled node waited for a slot from the evictions on.
+
+The next run should give the gateways processors of their own as a control, profile the slowest machines, and sample goroutines beside the processor. 4,000 nodes were not run.

@@ -86,10 +86,52 @@ When 24 of 160 nodes with `hour` = 1m on 2 cores were evicted and returned, all 
 | The same: seeds of 200 in which the failure of a third takes over a minute to show | 2 | 3 |
 
 A newcomer still makes 513 handshakes. A node that serves clients still keeps `peers.max_connections` others. The idle limit now spares the connections of the last minute's comparisons, which only a test shows.
-With few routine probes, a single group with 3 members down takes longer to show while others are stalled. That was not measured.
+With few routine probes, a single group with 3 members down takes longer to show while others are stalled: [up to twice as long](#an-independent-test).
 
 ## An absent vote in a simulator script
 
 `TestFirstRoundJoinsBesideAnEmptiedGroupHideNoRecord` got an absent vote for a saved record on 1 of 160 seeds with these changes (151), and on 1 of 32 without the window of rings. It also does without these changes, on seeds 269 and 287 of up to 499.
 The script is that of `TestKnownBugOutdatedTablesHideAnEvictedHolder`, with 3 joins that are meant to mark the restored tables as outdated. My reading, which I have not verified: a node does not miss an activation that arrives once its table is current, and such a seed then meets that known bug.
 No rule changed here, and a canceled query is one whose answer the comparison had ignored.
+
+## An independent test
+
+A model that wrote none of the code read it against 216cdb68, and ran it for 10 minutes on a machine with a load average of 100 to 350.
+
+| Question | Answer, from reading |
+| --- | --- |
+| Can a longer timeout lengthen a lease? | No. A lease ends one `LeaseDuration` after `Round.SentAt`. The longer timeout applies only without a lease, up to half of one. |
+| Can it weaken an eviction? | No. The scheduling delay enters no rule of a vote or a grant. |
+| Can a canceled query be evidence? | No. It delivers no result, and its member stays in `asked` without being a source, which only prevents a complete verdict. |
+| Can a slot leak? | I found no such path. Every sent request has a timeout, and a second release does nothing. |
+| Can a class starve for good? | Classes share no slots, and each yield is bounded. Within a class, a low rank can starve a high one, as at 216cdb68. |
+
+**Fixed: a canceled request counted as a prompt reply.** Its slot was released at once, so 30 of them reopened a window that late replies had narrowed to 2 (`TestUnsentRequestsDoNotRaiseTheLimit`).
+The starts above were measured with that fault, and were not repeated without it.
+
+**Open: paused peers hold the few slots of a scarce processor.** The scheduling delay both narrows the window and delays the ping that shows a stall, and the two multiply.
+The real client and scheduler, in simulated time with a fixed scheduling delay, sent one request to each of 240 peers at a round trip of 80 ms, with a lease of 50 s:
+
+| Scheduling delay, ms | 0 | 20 | 100 | 250 | 1,000 |
+| --- | --- | --- | --- | --- | --- |
+| A paused peer holds its slot for, s | 0.8 | 2.9 | 7.1 | 20 | 20 |
+| All requests end with 1 paused peer, s | 0.8 | 3.3 | 7.3 | 18 | 21 |
+| With 12, which is 5%, s | 0.9 | 3.7 | **25** | **121** | **130** |
+
+At 216cdb68 neither depended on that delay. `TestKnownBugPausedPeersHoldTheSlotsOfQueries` shows it.
+A request could stop counting once a later one has been answered, as in `flow.Link.dropOvertaken`. That is untried: slots that were freed early were a part of the cycle above, so it needs the starts measured again.
+
+**One group with 3 members down** shows later while others are stalled. These are the seconds until one node's tracker counts all 3 as down, over 40 seeds on 32 rings, with new stalls every 15 s and no hints from other requests.
+Without stalls nothing has changed. Scarce processors also space the rounds by up to 6 times, which is not included.
+
+| Members, 5% stalled | Median; longest at 216cdb68 | Now | Without follow-ups, as in an overload: 216cdb68 | Now |
+| --- | --- | --- | --- | --- |
+| 200 | 65; 170 | 85; 270 | 125; 180 | 80; 230 |
+| 4,000 | 85; 285 | 155; 535 | 165; 355 | 185; 470 |
+
+| On real processes, one run each | Result |
+| --- | --- |
+| 210 nodes on 32 rings and one shared core, `hour` = 3m, 5% paused. 21 were killed at 20 s and started at 110 s. | All 21 were evicted, and no running member. At 240 s, 90 were unsynchronized and all 21 still joining. On 3 cores, all 1,533 records were then read back, had exactly 7 copies, and all 1,086 deletions verified. The driver judged no request, because an entry node was among the 21. |
+| 12 nodes of 216cdb68 and 12 new ones on one ring, `hour` = 1m. All shared a core with 40 busy loops, and one of each was killed. | Both were evicted after 38 s, and no node showed fewer than 22 active members meanwhile. The repair took 26 s more. All 600 records were read back, and the prune logs were valid. |
+
+Not tried: the limits of connections, other than by reading, and a control of the run of 210 nodes with 216cdb68.

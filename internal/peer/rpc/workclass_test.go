@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fenwick-commons/fenwick/internal/platform/qos"
 	"github.com/fenwick-commons/fenwick/internal/platform/sched"
 	"github.com/fenwick-commons/fenwick/internal/testing/simsched"
+	"github.com/fenwick-commons/fenwick/test/knownbug"
 )
 
 // starvedRuntime reports a scheduling delay of a second in every sample.
@@ -107,4 +109,41 @@ func TestFailedCallsOnAScarceProcessorDelayRetriesAndBackgroundStalls(t *testing
 			}
 		}
 	})
+}
+
+// Two requests to paused peers take both slots that a scarce processor leaves, for their whole timeout.
+func TestKnownBugPausedPeersHoldTheSlotsOfQueries(t *testing.T) {
+	const requestTimeout, pausedCount = 20 * time.Second, 2
+	var longestWait time.Duration
+	runWithPeers(t, func(p *peerSet) {
+		scheduler := p.client.Scheduler
+		scheduler.SetLeaseDuration(5 * time.Minute)
+		scheduler.SetDelayMeter(starvedRuntime{p.runtime})
+		for range 3 {
+			scheduler.NoteFailedCall()
+			sched.Sleep(p.runtime, 100*time.Millisecond)
+		}
+		if !scheduler.IsProcessorScarce() {
+			t.Error("IsProcessorScarce() = false after 3 samples of 1s, expected true")
+		}
+		tasks := sched.NewTaskGroup(p.runtime, len(p.members))
+		for index, member := range p.members {
+			if index < pausedCount {
+				p.delays[index] = time.Hour
+			}
+			tasks.Go(func() {
+				queuedAt := p.runtime.Now()
+				defer scheduler.Admit(qos.Work{Class: qos.WorkQuery})()
+				longestWait = max(longestWait, p.runtime.Now().Sub(queuedAt))
+				p.client.Call(member, transport.ClassRepair, wire.MethodSummarize.NewRequest(), requestTimeout)
+			})
+			sched.Sleep(p.runtime, time.Millisecond)
+		}
+		tasks.Wait()
+	})
+	var symptom error
+	if longestWait > requestTimeout/2 {
+		symptom = fmt.Errorf("a request to a responsive peer waited %v behind %d paused peers, expected at most %v", longestWait, pausedCount, requestTimeout/2)
+	}
+	knownbug.Expect(t, "paused-peers-hold-the-slots-of-queries", symptom)
 }
