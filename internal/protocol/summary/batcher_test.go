@@ -68,7 +68,7 @@ func TestLargeRequestsTakeMoreSlots(t *testing.T) {
 			b := NewBatcher(runtime, client, &membership.Service{})
 			for range 30 {
 				runtime.Go(func() {
-					b.AdmitRequest(&identity.Member{}, func() int { return queryCount })
+					b.AdmitRequest(&identity.Member{}, func() int { return queryCount }, nil)
 					admittedCount++
 				})
 			}
