@@ -386,3 +386,5 @@ Judged by a model that did not write the changes. All 1,258 mutations of 216cdb6
 | The tests of the retry budget, of yielding and of pruning; the other retargeted mutations | As strict: only names and set-up differ. |
 | `TestSteadyFailuresCostFewProbesAndHideNoOutage` allows 5 probes a round, not 14 | Stricter. The bound in `recovery_test.go` has its former value. |
 | `TestOrdinaryStallsDoNotMakeANodeCritical` has rounds of 15 s, not 5 s | Changed by this judge with [its fix](survey-thresholds.md#a-nodes-own-verdict), and not checked by another. The cases and durations are the same, and it also detects a count of rounds. |
+
+A second model has read 50fea5a6, which times a stall by the clock, and found no fault. Its test is stricter: with rounds of 15 s it also fails if rounds are counted.

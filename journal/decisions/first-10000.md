@@ -55,7 +55,7 @@ Afterwards all 227,293 saved records were read back, all 148,754 deletions verif
    Batch verification is untried. It accepts some crafted signatures that Go's verifier refuses, so every node and auditor would have to change together.
 2. **Clients do not stay ahead of that work.** Reads failed within 10 s of the first evictions. Both recorded examples are a 429: a gateway's queue delivered 64 kB/s, or it took 6 holders for not responding.
    Distant records yield to the scheduler, and the processors were saturated all the same. Whether the machine's other processes or `verifyMutex` delayed the holders was not measured.
-3. **Some machines do not recover.** After 400 s, 9 of the 100 were at most 2% idle, while the median was 47%. Their nodes are in most groups, so they keep cells blocked and reads failing.
+3. **Some machines do not recover.** After 400 s, 9 of the 100 were at most 2% idle, while the median was 47%. The first guess was that their holders kept reads failing, but it was their gateways, as the review below shows.
    Their hosts withheld up to 46% of the time. Whether their nodes also repeat work was not measured.
 4. **Returners wait for confirmations.** At the end, 18 of 88 sampled ones were active but unconfirmed, and 10 still joining.
 
@@ -64,7 +64,7 @@ Afterwards all 227,293 saved records were read back, all 148,754 deletions verif
 A model that wrote none of the code went through this run's results and the code.
 
 - **Measured: reads fail where the gateway's own machine is saturated.** The table has all gateways from 150 s on, by the idle time of their machine in the same 10 s.
-  After 400 s, the 9 busiest machines had 2,304 of the 2,517 failures, and 84 gateways had none. So slow holders alone fail almost no read, contrary to item 3.
+  After 400 s, the 9 busiest machines had 2,304 of the 2,517 failures, and 84 gateways had none. So slow holders alone fail almost no read.
 
   | Idle | Up to 2% | 2 to 10% | Over 10% |
   | --- | --- | --- | --- |

@@ -44,3 +44,14 @@ P1 to P5 held in every run. The three failures:
 
 **Wrong set-up.** During the last two, 160 nodes of 216cdb68 starved on 2 cores on the same ext4, which [holds its journal](one-scheduler.md#method).
 Each of the three then ran on 32cf4f6a and on 216cdb68 at the same time, with unchanged files and seeds, and all six runs passed. In `lost-group`, at a load average of up to 1,160, the final inventories began after 13.5 and 13.6 s.
+
+## A join wave beside 216cdb68
+
+`fenwick bench reclaim --baseline 20s`, alternating on a VM with 32 cores. All six runs are valid, and they show no difference beyond their spread.
+
+| | b83627d9 | 216cdb68 |
+| --- | --- | --- |
+| Seconds to reclaim | 10.2, 7.3, 8.3 | 7.2, 15.3, 8.7 |
+| CPU seconds of the nodes | 158, 120, 133 | 123, 213, 139 |
+| Read p99, ms | 22, 13, 10 | 20, 14, 14 |
+| Upload p99, ms | 101, 49, 50 | 57, 358, 52 |
