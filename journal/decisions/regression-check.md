@@ -45,6 +45,8 @@ P1 to P5 held in every run. The three failures:
 **Wrong set-up.** During the last two, 160 nodes of 216cdb68 starved on 2 cores on the same ext4, which [holds its journal](one-scheduler.md#method).
 Each of the three then ran on 32cf4f6a and on 216cdb68 at the same time, with unchanged files and seeds, and all six runs passed. In `lost-group`, at a load average of up to 1,160, the final inventories began after 13.5 and 13.6 s.
 
+At 17a052b4, beside the whole CI, all 30 scenarios passed on 32 rings. The two of the upgrade were not repeated.
+
 ## A join wave beside 216cdb68
 
 `fenwick bench reclaim --baseline 20s`, alternating on a VM with 32 cores. All six runs are valid, and they show no difference beyond their spread.

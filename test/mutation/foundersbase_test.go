@@ -20,7 +20,7 @@ func init() {
 		{"a statement lowers the version", byEdit, []edit{{"core/identity/network.go", "max(n.Version, CurrentNetworkVersion)", "CurrentNetworkVersion"}}},
 		{"the notaries are not listed first", byListing, []edit{{founders, "slices.Clone(notaries)", "slices.Clone(others[:len(notaries)])"}}},
 		{"another base passes for it", byListing, []edit{{founders, " || base.hash != Hash(named.SHA256)", ""}}},
-		{"a key's prefix identifies a founder", byListing, []edit{{founders, " && member.Certificate.PublicKey == publicKey", ""}}},
+		{"a key's prefix identifies a founder", byListing, []edit{{"core/memberbase/base.go", "b.GetPublicKey(slot) != publicKey || ", ""}}},
 		{"a node starts without it", detectByTest("protocol/membership", "TestListedFoundersAloneAreNoTable"), []edit{
 			{"protocol/membership/service.go", "memberbase.CheckFounders(config.Network,", "memberbase.CheckFounders(&identity.Network{},"},
 		}},

@@ -67,7 +67,7 @@ func NewFounderFinder(network *identity.Network, base *Base) FounderFinder {
 
 func (b *Base) findByKey(publicKey identity.PublicKey) *identity.Member {
 	for slot := range b.WalkKeySlots(publicKey) {
-		if member, err := b.DecodeMember(slot); err == nil && member.Certificate.PublicKey == publicKey {
+		if member, err := b.DecodeMember(slot); err == nil {
 			return member
 		}
 	}
